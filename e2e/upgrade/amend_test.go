@@ -338,3 +338,20 @@ func TestAnUpgradeThatHangsHarmsOnlyItsApplication(t *testing.T) {
 	stop()
 	c.CheckNewest(n.Nodes...)
 }
+
+func TestANodeStartsWithAnApplicationThatIsYetToBeAdded(t *testing.T) {
+	c := startCouncil(t, 1)
+	v, u := c.Nodes[0], &upgrade{Network: c.Network, sums: map[format.Height]uint64{}}
+	StopCleanly(v)
+	v.Configure(func(c *config.Config) {
+		c.Applications = map[string]config.Application{"legder": {Command: []string{Self(t)}}}
+	})
+	RunFailing(t, "correct it to ledger", "start", "--home", string(v.Home))
+	v.Configure(func(c *config.Config) { c.Applications = nil })
+	v.ServeCounter(Self(t))
+	Start(v)
+	AwaitReady(v)
+	c.amend("--home="+c.ClientHome(), `install counter 1 bundles ""`)
+	u.add(7)
+	u.expectCount(v, client.ReadOptions{MinHeight: u.Highest()}, u.sum)
+}

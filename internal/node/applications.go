@@ -139,6 +139,9 @@ func (n *node) startApplications() error {
 		return nil
 	})
 	n.onClose(n.added.close)
+	for _, name := range n.awaited() {
+		n.log.Warn("config.toml has an application that the network lacks: it starts if the council adds it", "application", name)
+	}
 	for part, app := range n.genesis.Applications {
 		client, err := n.startApplication(format.Part(part), app.Name)
 		if err != nil {

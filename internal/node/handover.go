@@ -33,7 +33,7 @@ type strangerError struct{ error }
 // findSettings is [loadSettings], for a home that may lack the links which explain it.
 func findSettings(ctx context.Context, home config.Home) (*settings, error) {
 	s, err := loadSettings(home)
-	if _, stranger := errors.AsType[strangerError](err); !stranger {
+	if _, stranger := errors.AsType[strangerError](err); !stranger && (err != nil || len(s.awaited()) == 0) {
 		return s, err
 	}
 	if err := s.fetchLinks(ctx); err != nil {

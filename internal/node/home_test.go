@@ -34,3 +34,11 @@ func TestTheDataStopsAnEarlierBuildAndNotThisOne(t *testing.T) {
 		t.Errorf("under another genesis: %v", err)
 	}
 }
+
+func TestASlipResemblesAnApplicationsName(t *testing.T) {
+	for name, want := range map[string]bool{"Ledger": true, "legder": true, "leger": true, "ledgers": true, "elder": false, "bonds": false, "ledger-eur": false, "": false} {
+		if got := resembles(name, "ledger"); got != want {
+			t.Errorf("%q: got %v", name, got)
+		}
+	}
+}
