@@ -101,4 +101,3 @@ but now the next program has the same rules, and can run it. A node at its halt 
 ## Left
 
 - The council cannot set the block interval. Clients, the length of a term and the lanes' limits all take it from the genesis. And format 2 rejects that call, so a replay would need a new format to accept it.
-- A node does not start with `[applications.NAME]` for an application that the council has yet to add.

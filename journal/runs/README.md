@@ -12,6 +12,7 @@
 - [eight-cores](eight-cores.md): 100 validators of eight cores
 - [first-version](first-version.md): The first version
 - [growth](growth.md): Growth in a long run
+- [handbook-walk](handbook-walk.md): A walk through the handbook
 - [hundred-machines](hundred-machines.md): The bad day on 100 machines, after terms and holdings
 - [losing-a-receipt](losing-a-receipt.md): Trying to lose a receipt, with real processes
 - [one-machine](one-machine.md): One machine, after terms and holdings
