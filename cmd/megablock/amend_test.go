@@ -8,6 +8,9 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/keyfile"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/node/config"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -57,5 +60,17 @@ func TestAMistypedAddressOrKeyCannotHaltTheChain(t *testing.T) {
 		if got := strings.Join(risks(&old, &next, old.Roster, all), "; "); got != test.want {
 			t.Errorf("%s: got %q, want %q", name, got, test.want)
 		}
+	}
+}
+
+func TestANewHomePrintsTheCallsThatReplaceAValidator(t *testing.T) {
+	source, home := config.Home(t.TempDir()), config.Home(t.TempDir())
+	succeed(t, quietly(t, source, "init"))
+	var out strings.Builder
+	succeed(t, (&cli{stdout: &out, stderr: &out}).execute(t, home, "init", "--join", source.GenesisFile(), "--name", "west", "--mesh", "west:1", "--api", "west:2"))
+	public := func(file string) string { return format.AddressOf(must.Get(keyfile.Load(file))).Checksummed() }
+	want := fmt.Sprintf(`'rotate west @%s @%s, move west "west:1" "http://west:2"'`, public(home.ConsensusKeyFile()), public(home.NodeKeyFile()))
+	if !strings.Contains(out.String(), want) {
+		t.Errorf("it lacks %s:\n%s", want, &out)
 	}
 }
