@@ -80,7 +80,7 @@ func (s *settings) addresses() []string {
 
 // sourcesAs returns callers that present a key, each over a connection of its own.
 func (s *settings) sourcesAs(key ed25519.PrivateKey, addresses []string) []links.Source {
-	caller, err := mesh.New(mesh.Config{Genesis: s.genesis.Hash(), Key: key})
+	caller, err := mesh.New(mesh.Config{Genesis: s.genesisHash, Key: key})
 	if err != nil {
 		return nil // There is no such key.
 	}

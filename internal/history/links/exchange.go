@@ -66,7 +66,7 @@ func (s *Store) Fetch(ctx context.Context, source Source) (*certificate.Certific
 			return nil, nil //nolint:nilerr // Another node is asked.
 		}
 		if reply[0] == isCertificate {
-			c, _ := certificate.Following(s.book).Verify(reply[1:])
+			c, _ := s.verifier.Verify(reply[1:])
 			if c != nil {
 				s.book.Reach(c.Height)
 			}

@@ -16,14 +16,16 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/durable"
+	"tidewater.example/megablock/internal/consensus/certificate"
 )
 
 // A Store is a directory with a file for each link, and the book of their charters. It is safe for concurrent use.
 type Store struct {
-	fs     vfs.FS
-	dir    string
-	book   *genesis.Book
-	adding sync.Mutex
+	fs       vfs.FS
+	dir      string
+	book     *genesis.Book
+	verifier *certificate.Verifier // kept, since a new one hashes the whole genesis
+	adding   sync.Mutex
 }
 
 var errDamaged = errors.New("the link's file is damaged")
@@ -32,6 +34,7 @@ var errDamaged = errors.New("the link's file is damaged")
 // A nil fs is the real disk.
 func Open(fs vfs.FS, dir string, g *genesis.Genesis) (*Store, error) {
 	s := &Store{fs: cmp.Or(fs, vfs.Default), dir: dir, book: genesis.NewBook(g)}
+	s.verifier = certificate.Following(s.book)
 	for index := 0; ; index++ {
 		if err := s.load(index); errors.Is(err, os.ErrNotExist) || errors.Is(err, errDamaged) {
 			return s, nil
