@@ -143,15 +143,15 @@ func (r *run) write(dir string) error {
 	var (
 		w               = bufio.NewWriterSize(file, 1<<20)
 		page, directory []byte
-		sorted          []posting
+		sorted, scratch []posting
 		written         int
 	)
 	for i, bucket := range r.buckets {
 		if i%(1<<(bucketBits-directoryBits)) == 0 {
 			directory = binary.LittleEndian.AppendUint32(directory, uint32(written))
 		}
-		sorted = append(sorted[:0], bucket...)
-		slices.SortFunc(sorted, posting.compare)
+		sorted, scratch = append(sorted[:0], bucket...), slices.Grow(scratch, len(bucket))
+		sortPostings(sorted, scratch)
 		for _, p := range sorted {
 			le := binary.LittleEndian
 			page = le.AppendUint16(le.AppendUint32(le.AppendUint64(page, p.key), uint32(p.place)), p.batch)
