@@ -17,7 +17,7 @@ func newTree(leaves []Hash) tree {
 		level = make([]Hash, (len(below)+1)/2)
 		level[len(level)-1] = below[len(below)-1]
 		for i := range len(below) / 2 {
-			putInner(queue.Reserve((*[len(Hash{})]byte)(&level[i]), innerBytes), below[2*i], below[2*i+1])
+			queueInner(&queue, &level[i], below[2*i], below[2*i+1])
 		}
 		queue.Flush()
 	}
@@ -28,6 +28,11 @@ const innerBytes = 1 + 2*len(Hash{})
 
 func putInner(b []byte, left, right Hash) {
 	b[0], *(*Hash)(b[1:]), *(*Hash)(b[1+len(left):]) = tagInner, left, right
+}
+
+// queueInner is [inner] by way of a queue.
+func queueInner(queue *multisum.Queue, sum *Hash, left, right Hash) {
+	putInner(queue.Reserve((*[len(Hash{})]byte)(sum), innerBytes), left, right)
 }
 
 func inner(left, right Hash) Hash {
@@ -47,7 +52,10 @@ func (t tree) root() Hash {
 func (t tree) appendPath(path []Sibling, i int) []Sibling {
 	for _, level := range t {
 		if i^1 < len(level) {
-			path = append(path, Sibling{Hash: level[i^1], Left: i&1 == 1})
+			// It is filled in place. Copying one whose last byte has just been written stalls the processor.
+			path = append(path, Sibling{})
+			step := &path[len(path)-1]
+			step.Hash, step.Left = level[i^1], i&1 == 1
 		}
 		i /= 2
 	}
@@ -76,7 +84,11 @@ func climb(hash Hash, path []Sibling) Hash {
 }
 
 func appendPath(b []byte, path []Sibling) []byte {
-	return codec.AppendList(b, path, func(s Sibling, b []byte) []byte { return append(codec.AppendBool(b, s.Left), s.Hash[:]...) })
+	b = codec.AppendUint(b, len(path))
+	for i := range path {
+		b = append(codec.AppendBool(b, path[i].Left), path[i].Hash[:]...)
+	}
+	return b
 }
 
 func readPath(r *codec.Reader, limit int) []Sibling {

@@ -209,12 +209,14 @@ func (os Outputs) Size() int {
 	return size
 }
 
-func (os Outputs) digest() Hash {
-	b := append(make([]byte, 0, 256), tagOutputs, byte(len(os)))
+func (os Outputs) digest() Hash { return Sum(os.appendHashed(make([]byte, 0, 256))) }
+
+func (os Outputs) appendHashed(b []byte) []byte {
+	b = append(b, tagOutputs, byte(len(os)))
 	for _, o := range os {
 		b = o.Append(b)
 	}
-	return Sum(b)
+	return b
 }
 
 // siblings returns the way from a result's plain leaf to its leaf with the outputs. No hash

@@ -53,15 +53,32 @@ func (s *SegmentResults) merkle() tree {
 			queue.Add((*[len(Hash{})]byte)(&leaves[i]), result.leaf(scratch, Position{s.Ordered, i}))
 		}
 		queue.Flush()
-		for i := range s.List {
-			if outputs := s.List[i].Outputs; outputs != nil {
-				siblings := outputs.siblings()
-				leaves[i] = climb(leaves[i], siblings[:])
-			}
-		}
+		climbOutputs(&queue, leaves, s.List, scratch)
 		s.tree = newTree(leaves)
 	})
 	return s.tree
+}
+
+// climbOutputs takes the plain leaves of the results that have outputs up their [Outputs.siblings], many side by side.
+func climbOutputs(queue *multisum.Queue, leaves []Hash, list []Result, scratch []byte) {
+	const together = 64
+	digests := make([]Hash, min(len(list), together))
+	for some := range slices.Chunk(list, together) {
+		for i := range some {
+			if outputs := some[i].Outputs; outputs != nil {
+				queue.Add((*[len(Hash{})]byte)(&digests[i]), outputs.appendHashed(scratch[:0]))
+				queueInner(queue, &leaves[i], leaves[i], Hash{})
+			}
+		}
+		queue.Flush()
+		for i := range some {
+			if some[i].Outputs != nil {
+				queueInner(queue, &leaves[i], leaves[i], digests[i])
+			}
+		}
+		leaves = leaves[len(some):]
+	}
+	queue.Flush()
 }
 
 // Results are a sub-block's results, segment by segment. No segment is empty.
@@ -85,16 +102,37 @@ func (rs Results) merkle() tree {
 // Receipt returns the receipt, with its path, of one result in the sub-block
 // that settled part at height.
 func (rs Results) Receipt(height Height, part Part, segment, index int) Receipt {
-	s := rs[segment]
-	var path []Sibling
+	return new(ReceiptEncoder).receipt(rs, height, part, segment, index)
+}
+
+// A ReceiptEncoder encodes many receipts for less than each would cost alone. The zero value is ready.
+// It is not safe for concurrent use.
+type ReceiptEncoder struct {
+	last Results // the last that had several segments
+	top  tree    // over those
+	path []Sibling
+}
+
+// Append appends to b the encoding of what [Results.Receipt] would return.
+func (e *ReceiptEncoder) Append(b []byte, rs Results, height Height, part Part, segment, index int) []byte {
+	return e.receipt(rs, height, part, segment, index).Append(b)
+}
+
+// receipt returns one whose path the next call overwrites.
+func (e *ReceiptEncoder) receipt(rs Results, height Height, part Part, segment, index int) Receipt {
+	s, path := rs[segment], e.path[:0]
 	if outputs := s.List[index].Outputs; outputs != nil {
 		siblings := outputs.siblings()
-		path = append(make([]Sibling, 0, len(siblings)+len(s.merkle())), siblings[:]...)
+		path = append(slices.Grow(path, len(siblings)+len(s.merkle())), siblings[:]...)
 	}
 	path = s.merkle().appendPath(slices.Grow(path, len(s.merkle())), index)
 	if len(rs) > 1 {
-		path = rs.merkle().appendPath(path, segment)
+		if !slices.Equal(rs, e.last) {
+			e.last, e.top = slices.Clone(rs), rs.merkle()
+		}
+		path = e.top.appendPath(path, segment)
 	}
+	e.path = path
 	return Receipt{
 		ID: s.List[index].ID, Outcome: s.List[index].Outcome, Outputs: s.List[index].Outputs,
 		Height: height, Part: part, Ordered: s.Ordered, Index: index, Path: path,
@@ -103,20 +141,41 @@ func (rs Results) Receipt(height Height, part Part, segment, index int) Receipt 
 
 // Append appends the results' encoding to b.
 func (rs Results) Append(b []byte) []byte {
-	b = codec.AppendList(b, rs, func(s *SegmentResults, b []byte) []byte {
+	size, withOutputs := rs.measure()
+	b = codec.AppendList(slices.Grow(b, size), rs, func(s *SegmentResults, b []byte) []byte {
 		return codec.AppendList(codec.AppendUint(b, s.Ordered), s.List, Result.append)
 	})
-	var tail []byte
-	count := 0
+	if withOutputs == 0 {
+		return b
+	}
+	b = codec.AppendUint(b, withOutputs)
 	for segment, s := range rs {
 		for index := range s.List {
 			if outputs := s.List[index].Outputs; outputs != nil {
-				tail = outputs.Append(codec.AppendUint(codec.AppendUint(tail, segment), index))
-				count++
+				b = outputs.Append(codec.AppendUint(codec.AppendUint(b, segment), index))
 			}
 		}
 	}
-	return appendTail(b, count, tail)
+	return b
+}
+
+// measure returns about the size of the encoding, and exactly how many results have outputs.
+func (rs Results) measure() (size, withOutputs int) {
+	const segmentBytes, framingBytes = 16, 4
+	for _, s := range rs {
+		size += segmentBytes + len(s.List)*(len(ID{})+1)
+		for i := range s.List {
+			result := &s.List[i]
+			if result.Outcome.Status != Applied {
+				size += framingBytes + len(result.Outcome.Code) + len(result.Outcome.Reason)
+			}
+			if result.Outputs != nil {
+				size += framingBytes + result.Outputs.Size()
+				withOutputs++
+			}
+		}
+	}
+	return size, withOutputs
 }
 
 // ParseResults decodes a sub-block's results.

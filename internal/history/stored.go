@@ -28,7 +28,7 @@ func (s *Store) ViewResults(height format.Height, part format.Part, read func(en
 	// Empty results are not stored. Any others are missing, or have arrived just now.
 	results, err := s.Results(height, part)
 	if err == nil {
-		read(encodeResults(results))
+		read(results.Append(nil))
 	}
 	return err
 }
