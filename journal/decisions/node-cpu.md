@@ -104,3 +104,42 @@ A `peak.json` of 10 s at 100,000 a second, 3 s of lull and 10 s at 150,000 ran a
 
 **`step` cannot pass there:** at a yardstick of 90, 150,000 times 39 µs is 5.85 of six cores, and the door refuses the excess.
 Against the stand-in, the generator sent 150,000 a second on eight cores in time, at 31. With a real network it also runs the relays and retries the refusals.
+
+## A third round: the same work for less
+
+Only changes that alter no byte and no timer were tried. **They gain about 0.6 µs of 30, so the goal is still missed.** The profile is flat: signatures take 41 to 48% of the node, system calls 7 to 13%,
+Go's maps 4 to 6%, allocation 4 to 6%, the scheduler 4 to 5%, and marking for the collector 1 to 2%.
+
+These are ns of CPU, as the median and range of five runs, with both variants side by side on a crowded machine.
+
+| Change | Before | After | Benchmark |
+|---|---|---|---|
+| A run's postings are sorted by radix, for each posting | 87 (81 to 101) | 32 (30 to 42) | `WriteRun` |
+| Outputs are hashed side by side, for each result | 353 (328 to 387) | 245 (222 to 257) | `Results/root` |
+| Results are encoded into one allocation, of 66 bytes each and not 187 | 71 (57 to 103) | 34 (30 to 37) | `Results/encode` |
+| A reply's receipts share one path's memory, for each receipt | 767 (687 to 852) | 646 (597 to 712) | `Settlements` |
+| They also share the tree over a sub-block's 4 segments | 2,122 (1,981 to 2,326) | 659 (557 to 714) | the same |
+| Or over its 64, as when an application catches up | 8,317 (8,042 to 9,436) | 607 (588 to 724) | the same |
+| A path's steps are written and read in place | 646 (597 to 712) | 461 (370 to 497) | the same |
+
+One cost showed only in overload. A node whose height stands still asks its peers for links four times a second, and hashed the genesis with all its founders three times for each.
+That was 1.7% of the CPU and 7% of the bytes allocated, in four starved nodes. It now keeps the hash. Such nodes were not profiled again.
+
+Then `98bac95d` and all the changes, with the set below, ran in turn on a quiet machine of 32 cores, with `--shorten 25`. Shares are from 10 s of one validator's profile.
+
+| | Before | After |
+|---|---|---|
+| The node, µs | 36.0, 30.4, 30.9, 30.7 | 34.4, 31.4, 29.8, 29.0 |
+| p99, ms | 380, 370, 368, 370 | 378, 370, 368, 368 |
+| Writing a run, which comes about every 20 s, % | 3.8, 2.2, 2.5, 2.8 | 1.0, 1.3, 1.0, 1.1 |
+| Results' trees, % | 1.1, 1.3, 1.5, 1.7 | 0.6, 1.0, 1.1, 1.0 |
+| Encoding receipts, % | 0.7, 1.2, 0.9, 1.1 | 0.1, 1.2, 0.2, 0.8 |
+| The replay window and the cut's IDs, % | 0.6, 1.1, 1.1, 1.4 | 1.2, 1.0, 1.5, 1.4 |
+
+The whole node's gain is within the noise. The 0.6 is the sum of the shares. `peak.json` was not run.
+
+| Not kept | Why |
+|---|---|
+| A set that prefetches, for the replay window and the cut's IDs ([patch](node-cpu-window-set.patch)) | Go's maps took 4% of a starved node. With cuts of 15,000 its benchmark took 638 ns against 824, but the real node above gained nothing. With 7 million IDs of one expiry, its worst height took 180 ms against 25. |
+| The same set for a group's distinct claims | 347 ns against 389, within the noise. |
+| Not hashing IDs again for our own batch | 0.05 µs, by calculation. Not built. |
