@@ -169,6 +169,7 @@ type outlet struct {
 	*machine
 	self            int
 	down            atomic.Pointer[time.Time] // since when it has been cut off
+	distant         atomic.Bool               // all that it sends takes 200 ms longer
 	handlers        [256]func(mesh.Peer, []byte)
 	services        [256]func(context.Context, mesh.Peer, []byte) ([]byte, error)
 	uplink, serving pipe
@@ -257,6 +258,9 @@ func (p *outlet) post(m parcel, rides bool) {
 	tick := f.tick(leaves) + 1
 	if m.to%4 != m.from%4 {
 		tick += wan.Milliseconds() - 1 + f.dice.Int64N(3)
+	}
+	if p.distant.Load() {
+		tick += 200
 	}
 	last := &p.lastSent[m.to][m.topic.Class]
 	*last = max(*last, tick)
