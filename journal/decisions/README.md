@@ -100,6 +100,7 @@
 - [slow-machines](slow-machines.md): Slow machines as proposers and as needed voters
 - [spare-time](spare-time.md): Signatures in spare time
 - [sql-index](sql-index.md): The SQL index: whole heights, in the database's own transactions
+- [stalls-and-slow-links](stalls-and-slow-links.md): Stalls everywhere, and proposers on slow links
 - [standard-doors](standard-doors.md): Standard doors and packages
 - [starved](starved.md): A starved quorum on one machine
 - [store](store.md): The kit's store
