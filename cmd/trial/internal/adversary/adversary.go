@@ -1,5 +1,5 @@
 // Package adversary is a validator that turns Byzantine on cue: the product's
-// node, with decorators around its network, its chain and its API.
+// node, with decorators around its network, its chain, its lane and its API.
 //
 // The node inside stays honest, and the decorators change what it says and hears.
 // So when the cue ends it is a sound validator again, with nothing to repair.
@@ -8,6 +8,7 @@
 //	withhold    withhold.go
 //	inject      inject.go (lanes and reports), forge.go (proposals), junk.go
 //	lie         lie.go (to peers), deceive.go and falsify.go (to clients)
+//	flood       flood.go
 package adversary
 
 import (
@@ -28,6 +29,7 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/api"
 	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/consensus/certificate/comet"
 	"tidewater.example/megablock/internal/consensus/engine"
@@ -105,6 +107,7 @@ func Run(ctx context.Context, home config.Home, panel *hook.Panel, log *slog.Log
 		Home: home, Logger: log, Release: "adversary",
 		WrapNetwork: func(real mesh.Network) mesh.Network { a.Network = real; return network{a} },
 		WrapChain:   func(honest engine.Chain) engine.Chain { return forger{honest, a} },
+		WrapLane:    func(honest api.Lane) api.Lane { return flooder{honest, panel} },
 		WrapHandler: func(honest http.Handler) http.Handler {
 			go a.scheme(ctx) // every topic is registered by now
 			return deceiver{honest, a}

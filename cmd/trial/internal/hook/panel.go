@@ -27,7 +27,7 @@ type Panel struct {
 	// Validator is the index in the genesis, set before any process starts.
 	Validator uint32
 
-	modes [5]modePanel // by position in workload.Modes
+	modes [6]modePanel // by position in workload.Modes
 	apps  [workload.AppCount]appPanel
 }
 
