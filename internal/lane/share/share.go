@@ -284,7 +284,8 @@ func (g *Group) Enter(sender format.Address, legs []format.Leg, weight int) (ful
 		// A payer may have half as much as is left of the reserve. So heavy ones get equal parts, and never the last of it.
 		if left := reservePart*u.here - u.reserve; float64(p.unchecked)+p.proven.by(g.began)+w > left/2 {
 			u.refused += w
-			g.touch(apps, w) // Or refusals would make another application the busiest, and split the flood.
+			// It stands for one at every door. Or refusals would make another application the busiest, and split the flood.
+			g.touch(apps, w*float64(g.lanes.Count))
 			return g.charter.Tenant(format.Part(app)).Name, false
 		}
 		u.reserve += w

@@ -177,6 +177,14 @@ func TestBundlesCountAgainstTheApplicationThatIsFlooded(t *testing.T) {
 	wantServed(t, 5*interval, payments, names)
 }
 
+// A door sees all that is admitted, but only its own refusals. So among many, the flooded application can seem the less busy.
+func TestRefusalsSplitNoFloodOfBundles(t *testing.T) {
+	w, usual := newTown(50, 1), mix(speed/3)
+	w.run(time.Second, usual...)
+	w.run(4*time.Second, append(usual, &flow{apps: []string{"names", "exchange"}, rate: 2 * speed})...)
+	wantServed(t, 3*interval, usual[0], usual[2])
+}
+
 func TestPayersTakeTurns(t *testing.T) {
 	for name, flood := range map[string]flow{
 		"one":   {rate: speed, payers: 1},
