@@ -42,7 +42,7 @@ These had both the gate and the quicker build, with `--validators 4 --client shi
 No gate narrowed in `pool.json`. Only 7, 4 and 2 of about 475 heights were full, and at most 1,716 bundles waited, so these runs do not show which of the two changes made it pass.
 
 A second series, at `5850e844`, had a starved machine: its cores waited for the host for 285, 774 and 1,012 s a run, against about 1 s above.
-`price.json` **failed** twice, and settled 89 and 67% of its bundles. `surge.json` **missed** four limits, with a late generator. Neither was run again.
+`price.json` **failed** twice, and settled 89 and 67% of its bundles. `surge.json` **missed** four limits, with a late generator. [Both passed later](../runs/rush-again.md).
 
 ## Light bundles beside heavy ones
 

@@ -18,6 +18,7 @@
 - [one-machine](one-machine.md): One machine, after terms and holdings
 - [other-systems](other-systems.md): Megablock beside Fabric-X and Cosmos at be37683
 - [returns-on-hundred-machines](returns-on-hundred-machines.md): Where a returning validator's time went, on 100 machines
+- [rush-again](rush-again.md): The door's workloads, after its late changes
 - [seeds-after-be37683](seeds-after-be37683.md): Sweeps of the simulation before the second release
 - [speed-until-be37683](speed-until-be37683.md): Every timed run before the first release
 - [with-shares](with-shares.md): One machine, with shares at the door
