@@ -21,6 +21,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		b.Run(fmt.Sprintf("%d heights of %d", size.heights, size.txs), func(b *testing.B) {
 			// The window is a minute at 30,000 transactions a second.
 			n := newNetwork(b, historytest.Genesis(validators, 12, format.Height(1_800_000/max(size.txs, 3_750))))
+			n.ctx = b.Context() // a test's deadline would span all rounds, however many -benchtime asks for
 			for i := range validators {
 				n.open(i, vfs.Default, Config{})
 			}
