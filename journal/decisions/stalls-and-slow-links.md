@@ -40,6 +40,9 @@ Under `-fault distant`, which has the delay and no loss, it gained nothing. The 
 
 The run with 1,788 had eight of those eleven heights, so the case exists, and may be what the real machines met. But the patch's worst runs were no better. The cause of the 1,750 is not established.
 
+With `-day 100 -slowness 0.7 -steal 1.5 -stall 20ms` and no patch, three seeds had 770, 821 and 808, and no distant proposer built a height.
+The three runs with the patch died unfinished, when the machine was short of memory. **Such a run grows to 15 GB or more** with `GOGC=200`, and we had started six at once.
+
 ## What `paused` waits for
 
 These are means on the machine that loses 54% of its time, over two runs of the command above.
