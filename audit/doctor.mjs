@@ -116,6 +116,10 @@ const neverGains = (r) => { // it is watched once more, and stays at height 1
   const x = r.event((x) => x.chases);
   r.events.push(x); r.calls = r.calls.map((e) => (e.node === x.chases && e.call === "GetStatus" && e.reply && e.t0 > x.from && e.t1 < x.t ? { ...e, reply: { ...e.reply, height: 1 } } : e));
 };
+const answersOnWaking = (r) => { // two heights below what was known, in place of an answer or of a refusal, since a slow node rightly refuses them all
+  const { t } = r.event((x) => x.woke), known = r.calls.reduce((top, e) => (e.t1 < t ? Math.max(top, Number(e.reply?.height ?? 0)) : top), 0);
+  r.call((e) => e.burst && e.call === "GetRoots", (e) => { e.reply = { height: known - 2 }; delete e.error; delete e.lost; });
+};
 const dissent = (who, later) => (r) => { // these alone differ, at a height so much later than the last before the fault
   const { t } = r.events.findLast((x) => x.wrong), height = `${Math.max(...[...r.chain.decided].filter(([, at]) => at < t).map(([h]) => h)) + later}`;
   for (const node of who) r.call((e) => e.node === node && e.reply?.phase, (e) => (e.reply.disagreements = [{ kind: "KIND_DISSENT", application: "notary", height }]));
@@ -137,7 +141,7 @@ const RETURNS_LIES = [ // what, the rule, the fault, the change, and the judge i
   ["a key is overwritten", "irreplaceable", "equal: none", (r) => r.events.push({ ...r.event((x) => x.keysOf), after: "another" })],
   ["an application outlives its node", "recovery", "equal: kill a third", (r) => r.events.push({ ...r.event((x) => x.must), orphans: 1, of: "validator3" })],
   ["a node answers from before its pause", "waking", "returns: asked on waking: paused for 9 s, and hears nothing", (r) => r.call((e) => e.burst && refused("Query")(e), answer)],
-  ["a node answers while it runs what was held back", "waking", "returns: asked on waking: cut off for 9 s", (r) => r.call((e) => e.burst && e.call === "GetRoots" && e.reply, (e) => (e.reply.height -= 30))],
+  ["a node answers while it runs what was held back", "waking", "returns: asked on waking: cut off for 9 s", answersOnWaking],
   ["the command pays twice", "client", "returns: junk from strangers", (r) => r.call(shipped(true), (e) => (r.chain.paid = new Map([...r.chain.paid, [e.memo, [...r.chain.paid.get(e.memo), [...r.chain.settled.keys()][0]]]])))],
   ["the command prints another receipt", "client", "returns: junk from strangers", (r) => r.call(shipped(true), print((out) => out.height--))],
   ["the command reads an older height", "client", "returns: junk from strangers", (r) => r.call(shipped(false), print((out) => { out.height -= 60; out.value = r.chain.model.read(out.height, "ledger", ["supply"]).join(" "); }))],

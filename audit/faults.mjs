@@ -30,6 +30,7 @@ async function wrong(x, nodes, must) { // then mended as operations.md says: sto
   await until(10000, () => (must === "move" ? nodes : x.validators).every((n) => n.status?.disagreements));
   if (must === "move") { await down(nodes); start(nodes); x.note({ dissenters: nodes.map((n) => n.name) }); } // a dissent outlives a restart
   await x.window(must, must === "move" ? sleep(3500) : stalled(x, []));
+  if (must === "move") { await until(10000, () => nodes.every((n) => n.status?.disagreements)); await sleep(300); } // one that is slow to start is heard too
   await down(nodes); x.note({ dissenters: [] }); nodes.forEach((n) => n.lie(false)); start(nodes);
 }
 // "Replacing a disk": when `status --wait` ends, the node must have every receipt back.
