@@ -14,7 +14,8 @@ import { H, account, hex, unhex } from "./wire.mjs";
 const exec = promisify(execFile), running = new Set(), agent = new http.Agent({ keepAlive: true, maxSockets: 600 });
 const signal = (pid, name) => { try { process.kill(pid, name); } catch { /* it has ended */ } };
 const stat = (pid) => { try { return fs.readFileSync(`/proc/${pid}/stat`, "utf8").split(") ")[1].split(" "); } catch { return ["Z"]; } };
-const gone = async (pids) => { for (let i = 0; (pids = pids.filter((p) => stat(p)[0] !== "Z")).length && i < 1000; i++) await sleep(20); return pids; }; // returns those that stay
+const lives = (pid) => { const fields = stat(pid); return fields[0] !== "Z" || fields[17] > 1; }; // its first thread may end long before the last, which holds its locks
+const gone = async (pids) => { for (let i = 0; (pids = pids.filter(lives)).length && i < 1000; i++) await sleep(20); return pids; }; // returns those that stay
 const bearer = (token) => (token ? { authorization: `Bearer ${token}` } : {});
 const filesIn = (dir) => fs.readdirSync(dir, { withFileTypes: true }).flatMap((f) => (f.isDirectory() ? filesIn(`${dir}/${f.name}`) : `${dir}/${f.name}`));
 const edit = (file, f) => fs.writeFileSync(file, f(fs.readFileSync(file, "utf8")));
