@@ -264,9 +264,10 @@ func (o *oracle) checkLookup(l *life, id format.ID) history.State {
 
 // checkRecovery sees that no application has come back ahead of its results. It
 // would never run those heights again, and after a blackout nobody would have them.
+// Results that it could never have made come from peers, whenever they do.
 func (o *oracle) checkRecovery(l *life) {
 	for _, p := range l.processes {
-		if p.imported || p.durable < l.store.Oldest() {
+		if p.imported || p.overGap || p.durable < l.store.Oldest() {
 			continue
 		}
 		if _, err := l.store.Results(p.durable, p.part); errors.Is(err, history.ErrNotYet) {
