@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
@@ -318,10 +319,15 @@ func nudge[N int | uint8 | uint64](d dice, n N) N {
 
 // A shadow is the node's own state, which an author needs for that state's root. Unlike the
 // oracle it is the product's code, so an author overlooks whatever the validators would.
-type shadow struct{ state *order.State }
+type shadow struct {
+	mu    sync.Mutex // Ordering waits for goroutines of its own, and another author may run meanwhile.
+	state *order.State
+}
 
 // settle returns what a megablock of the open height does.
 func (s *shadow) settle(o *oracle, m *format.Manifest, batches []*format.Batch, transcript format.Transcript) (*order.Settlement, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	next := func(m *format.Manifest, batches []*format.Batch, transcript format.Transcript) (*order.Settlement, error) {
 		var segments []int
 		for _, sub := range m.Apps {

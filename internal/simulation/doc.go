@@ -36,6 +36,6 @@
 //
 // Go's scheduler takes no seed, so the tests build themselves again with a few
 // lines of the runtime overlaid (see seeded_test.go). There a goroutine runs until
-// it blocks, and only one at a time, which is why this package takes no locks.
+// it blocks, and only one at a time, which is why this package seldom locks.
 // journal/decisions/simulation.md has the reasons, and what is left out.
 package simulation
