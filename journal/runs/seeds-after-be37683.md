@@ -12,6 +12,9 @@ Main moved during the first sweep, so each 3,000 ran on the newest commit of the
 | 20290001 to 20311000, again | abfa9df6 | None. The rest were not run again, for want of time. |
 | 20400001 to 20430000 | c2e09d58 | 20411804 |
 | 20500001 to 20501500 | 9472850f, with the cure for 20411804 | None |
+| 20700001 to 20730000 | 98bac95d | 20708384, 20719648, 20722996 |
+| 1 to 1500, and 1000000001 to 1000000008 | 811fe6b6, with the cures for those three | 1284 |
+| The same | With the cure for 1284 too | None |
 
 ## Every failure
 
@@ -27,3 +30,7 @@ The first four rows are from earlier sweeps. A change alters what a seed does, s
 | 20298789 | The simulation | While all nodes were starting, its operator took an old abstention for an open one, and gave up a whole record | Mended |
 | 20330555 | The simulation | Its own copy of the rule of five sixths, `couldHideAQuorum`, does not count in the powers' unit. With powers of 6, 2 and 2 it objects to a recovery that it allows with 3, 1 and 1. | The copy now counts in that unit too. |
 | 20411804 | The product | [A validator that never vouches can choose the builders](../bugs/consensus/wiped-without-vouchers.md#the-silent-validator-could-choose-the-builders), and so keeps a rebooted one from voting | Mended. It passes at c2e09d58 with the cure. |
+| 20708384 | The simulation | An application leapt over a gap, and the power failed before peers had supplied the results of the height where it landed. The oracle called them lost. A trace shows that the node never had them, and fetched them 0.3 s after its restart. | The oracle allows that, as it did after an import, but only where no replay was possible. It passes at 98bac95d so. |
+| 20719648 | The product | [Imports without end](../bugs/history/imports-without-end.md) | Mended. It passes at 98bac95d with the cure. |
+| 20722996 | The product | [A replay fetched the same heights over and over](../bugs/history/heights-fetched-over-and-over.md) | Mended. It passes at 98bac95d with the cure. |
+| 1284 | The simulation | Two of its authors advanced their shared copy of the node's state at once, which panicked | Mended by a lock |

@@ -24,6 +24,7 @@
 - [failed-read-called-pruned](failed-read-called-pruned.md): A failed read below a gap was answered as a pruning
 - [failed-read-told-as-pruned](failed-read-told-as-pruned.md): A failed read was told to peers as a pruning, and an archive skipped those heights for good
 - [failed-reads-held-a-follower](failed-reads-held-a-follower.md): A follower whose only source had a bad sector stayed behind without a bound
+- [heights-fetched-over-and-over](heights-fetched-over-and-over.md): A replay that was held up fetched the same heights over and over
 - [history-grows-in-an-outage](history-grows-in-an-outage.md): History grew without bound while an application was down
 - [history-unsynced-without-commits](history-unsynced-without-commits.md): While no application committed, a power loss took heights
 - [history-without-its-beginning](history-without-its-beginning.md): After a leap, an account's history began at the leap
@@ -31,6 +32,7 @@
 - [hung-peer-hid-the-keeper](hung-peer-hid-the-keeper.md): Beside a validator that hung, an archive stopped asking the one that had its heights
 - [import-awaited-a-pruned-certificate](import-awaited-a-pruned-certificate.md): An import awaited a pruned certificate for ever, and its application never ran again
 - [import-waits-for-a-passed-height](import-waits-for-a-passed-height.md): An import waits two minutes for a height that the only running copy has passed
+- [imports-without-end](imports-without-end.md): An application imported one snapshot after another, and never ran
 - [liar-chose-the-refusal](liar-chose-the-refusal.md): One liar could choose why a read was refused
 - [liar-spoiled-every-landmark](liar-spoiled-every-landmark.md): A liar could spoil every landmark, and keep an application from being restored
 - [lookup-overtaken-by-a-sweep](lookup-overtaken-by-a-sweep.md): A lookup that a sweep overtook could call a settled transaction pending
