@@ -39,6 +39,9 @@ type flight struct {
 	// unordered is who says that the expiry passed with the ID never ordered.
 	unordered testimony
 	canvassed int // the serial during which the others were last asked
+	// unfunded is who says that the sender cannot pay, and unfundedTimes how often.
+	unfunded      testimony
+	unfundedTimes int
 }
 
 // A try is one attempt of a flight.
@@ -136,7 +139,7 @@ func (g *guard) attempt(f *flight) {
 	if f.tries == 0 {
 		endpoint = g.router.first(f.kind(), f.Route.Entry, g.now)
 	} else {
-		endpoint = g.router.next(f.kind(), g.now, f.fresh, func(e int) bool { return e != f.endpoint }, anyone)
+		endpoint = g.router.next(f.kind(), g.now, f.unheard, f.fresh, func(e int) bool { return e != f.endpoint }, anyone)
 	}
 	if endpoint == none {
 		g.remind(f, f.Route.Retry.rest(g.now.Sub(f.launched)))
@@ -149,6 +152,11 @@ func (g *guard) attempt(f *flight) {
 func (f *flight) fresh(endpoint int) bool {
 	holds := func(s *session) bool { return s.link.index == endpoint }
 	return endpoint != f.endpoint && !f.unordered.includes(endpoint) && !slices.ContainsFunc(f.watching, holds)
+}
+
+// unheard is fresh, but for those that have called the sender unfunded.
+func (f *flight) unheard(endpoint int) bool {
+	return f.fresh(endpoint) && !f.unfunded.includes(endpoint)
 }
 
 // dispatch makes an attempt.
@@ -299,7 +307,7 @@ func (g *guard) hedge(f *flight, why verdict) bool {
 	if f.tries >= f.Route.Retry.Tries || !g.hedger.allow(f.kind(), why, f.tries, g.now) {
 		return false
 	}
-	endpoint := g.router.next(f.kind(), g.now, f.fresh)
+	endpoint := g.router.next(f.kind(), g.now, f.unheard, f.fresh)
 	if endpoint == none {
 		return false
 	}
@@ -370,11 +378,8 @@ func (g *guard) refuse(sent sending, s *session, refusal *Error) {
 		} else if refusal.Code == apiv1.ErrorCode_ERROR_CODE_OVERLOADED {
 			g.charge(f) // other refusals may be the same everywhere
 		}
-		tries := f.Route.Retry.Tries
-		if refusal.Code == apiv1.ErrorCode_ERROR_CODE_UNFUNDED {
-			tries = min(tries, unfundedTries)
-		}
-		if f.tries >= tries && len(f.watching) == 0 {
+		hopeless := refusal.Code == apiv1.ErrorCode_ERROR_CODE_UNFUNDED && g.hearUnfunded(f)
+		if (hopeless || f.tries >= f.Route.Retry.Tries) && len(f.watching) == 0 {
 			g.giveUp(f)
 		}
 	}
@@ -382,6 +387,15 @@ func (g *guard) refuse(sent sending, s *session, refusal *Error) {
 
 // unfundedTries is enough for a quota that refills, and lets a sender without credit hear of it in a few seconds.
 const unfundedTries = 5
+
+// hearUnfunded counts such a refusal of the current attempt, and reports whether there have been enough, and not only from liars.
+// To ask a third of a large network would take minutes, so as many endpoints as hedges reach will do.
+func (g *guard) hearUnfunded(f *flight) bool {
+	f.unfundedTimes++
+	f.unfunded.add(g.router, f.endpoint)
+	return f.unfundedTimes >= unfundedTries &&
+		(f.unfunded.convincing(g.router) || f.unfunded.unanimous(g.router) || len(f.unfunded.witnesses) >= maxHedgedTries)
+}
 
 // weigh checks a refusal against what the client can find out for itself. A false
 // one does not stay an [*Error], on whose word a caller might sign anew.

@@ -3,8 +3,10 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -16,6 +18,7 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 	ts "tidewater.example/megablock/internal/base/typescripttest"
 	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/lane"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
@@ -50,6 +53,30 @@ func TestAHintCannotBlameTheTransaction(t *testing.T) {
 			t.Errorf("%v: the caller is told that the request is at fault, and %d such await a height", code, n.Offered())
 		}
 		ts.Concludes(t, `^Unsettled: .*Unanswered`, n.Genesis, 0, ts.Question{"send", n.Sign(1, 5, sink).Bytes, ts.Briefly})
+	}
+}
+
+// The client knows two validators of four. Those that do not call the sender unfunded are busy.
+func TestOneValidatorCannotEndAPaymentAsUnfunded(t *testing.T) {
+	t.Parallel()
+	unfunded := &execute.TurnedAwayError{Outcome: format.Outcome{Status: format.Refused, Code: format.CodeUnfunded}}
+	submit := func(second error, tries int) error {
+		n := newNetwork(t, 1, 1, 1, 1)
+		n.nodes[0].Set(apitest.Health{Lane: unfunded})
+		n.nodes[1].Set(apitest.Health{Lane: second})
+		n.Genesis.Validators[2].API, n.Genesis.Validators[3].API = "", ""
+		c := must.Get(client.New(client.Config{Genesis: n.Genesis}))
+		defer c.Close()
+		route := client.Route{Entry: []int{0}, Retry: client.Retry{After: 50 * time.Millisecond, Tries: tries}}
+		r := begin(t, c, route, n.Sign(0, 5, sink).Bytes)
+		<-r.done
+		return r.err
+	}
+	if err := submit(new(lane.OverloadedError), 10); !strings.HasPrefix(fmt.Sprint(err), "gave up after 10 attempts") {
+		t.Errorf("on one validator's word: %v", err)
+	}
+	if err := submit(unfunded, 1000); !refusedWith(err, apiv1.ErrorCode_ERROR_CODE_UNFUNDED) || strings.Contains(err.Error(), "1000 attempts") {
+		t.Errorf("on the word of two: %v", err)
 	}
 }
 
