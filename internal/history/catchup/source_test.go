@@ -57,7 +57,7 @@ func TestAHeightThatNoHistoryHoldsComesFromTheLanes(t *testing.T) {
 	n.follow(n.nodes[0])
 }
 
-func TestReplayUsesEveryPeer(t *testing.T) {
+func TestAShortGapIsReplayed(t *testing.T) {
 	t.Parallel()
 	n := start(t, Config{Snapshots: true})
 	n.grow(100, 20)
@@ -67,11 +67,42 @@ func TestReplayUsesEveryPeer(t *testing.T) {
 	if n.follow(n.nodes[0]) != 0 {
 		t.Error("a snapshot was taken for a short gap")
 	}
-	for i, o := range n.nodes[1:validators] {
-		if o.face.asked[kindMegablock].Load() == 0 {
-			t.Errorf("validator %d was not asked", i+1)
+}
+
+// A further peer is asked only while the others are busy, so their replies must take time, whatever the machine.
+func TestReplayUsesEveryPeer(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const gap = 100
+		g := historytest.Genesis(validators, 3, window)
+		chain, tip := historytest.NewChain(g), newEngine()
+		c := &crowd{answers: make([]func(context.Context, mesh.Peer, []byte) ([]byte, error), validators)}
+		nodes := make([]node, validators)
+		for i := range nodes {
+			o := &nodes[i]
+			o.face = &face{Network: crowdMember{crowd: c, self: mesh.Peer(i)}}
+			o.history, o.log = catchuptest.OpenInMemory(t, g)
+			o.Source = New(Config{Genesis: g, Network: o.face, Engine: tip, History: o.history, Log: o.log})
+			defer o.replay.close()
 		}
-	}
+		var h *historytest.Height
+		for range gap {
+			h = chain.Next(chain.Traffic(20))
+			for _, o := range nodes[1:] {
+				h.Log(t, o.log)
+				h.Write(t, o.history)
+			}
+		}
+		tip.Learn(must.Get(certificate.Parse(h.Certificate)))
+		for height := range format.Height(gap) {
+			must.Get(nodes[0].Replay(patient(t), height+1))
+		}
+		for i, o := range nodes[1:] {
+			if asked := o.face.asked[kindMegablock].Load(); asked < gap/10 {
+				t.Errorf("validator %d was asked for %d heights of %d", i+1, asked, gap)
+			}
+		}
+	})
 }
 
 func TestReplayPastABadPeer(t *testing.T) {
