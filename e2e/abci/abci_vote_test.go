@@ -69,6 +69,10 @@ func TestAnABCIApplicationIsMendedAndUpgradedWithoutAHalt(t *testing.T) {
 	}
 	for _, v := range n.Nodes {
 		WantKVCount(n, "30", later.Await(t).Height, v)
+		_, advised, _ := strings.Cut(v.Logs(), "the charter asks for rules 1")
+		if advised, _, _ = strings.Cut(advised, "INF stopping"); strings.Contains(advised, "application is running") {
+			t.Errorf("%s asked for a new program while it needed the old one", v.Name)
+		}
 		for line := range strings.Lines(v.Logs()) {
 			if strings.Contains(line, "ALARM") && !strings.Contains(line, "sees nothing commit") {
 				t.Errorf("%s: %s", v.Name, line)

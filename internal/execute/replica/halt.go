@@ -25,7 +25,7 @@ func (r *Replica) drain(s *session) error {
 			r.log.Info("the halt waits for the application to run what is ordered and not settled", "segments", len(tasks))
 		}
 		r.mu.Lock()
-		end := last(s.head, s.chain(s.head, tasks))
+		end := last(s.head, s.need(tasks))
 		r.mu.Unlock()
 		select {
 		case <-end.done:

@@ -92,3 +92,15 @@ func (r *Replica) checkRules(info protocol.Info) error {
 	}
 	return fmt.Errorf("the charter asks for rules %d, and its program has only %d: replace that", book.At(info.Height+1).Tenant(r.Part).Rules, info.NewestRules)
 }
+
+// outgrows reports whether a task needs the next program, of an application that has one at a time. The lock is held.
+func (r *Replica) outgrows(t *Task) bool { return r.SinglesOnly && t.rules > r.program.NewestRules }
+
+// awaitEarlierWork holds back such a step, whose failure tells the operator to replace the program, until all that only
+// this program can run is committed. It reports false if the step is dropped first. It takes the lock itself.
+func (s *session) awaitEarlierWork(parent, st *step, ordered format.Height) bool {
+	r := s.replica
+	return r.changed.Await(st.ctx, &r.mu, func() bool {
+		return st.needed || s.head == parent && r.committed == s.height && s.height+1 >= ordered
+	})
+}

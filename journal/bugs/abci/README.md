@@ -30,5 +30,6 @@
 - [abci-wrong-past](abci-wrong-past.md): The past of a Cosmos SDK chain was answered wrongly
 - [backlog-across-an-upgrade](backlog-across-an-upgrade.md): After an upgrade under load, a slow copy of an ABCI application dissented for good
 - [import-by-earlier-rules](import-by-earlier-rules.md): An ABCI application failed for ever to import a state beyond the halt height
+- [new-program-asked-for-too-soon](new-program-asked-for-too-soon.md): After a vote, a node asked for the new program while it still needed the old
 - [replay-ignored-the-archive-mark](replay-ignored-the-archive-mark.md): A replay deleted an archive's ABCI past if the configuration said `archive = false`
 - [snapshot-past-halt-height](snapshot-past-halt-height.md): A snapshot took a node past its halt height, where the earlier program gave wrong answers
