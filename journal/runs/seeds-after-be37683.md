@@ -14,7 +14,7 @@ Main moved during the first sweep, so each 3,000 ran on the newest commit of the
 | 20500001 to 20501500 | 9472850f, with the cure for 20411804 | None |
 | 20700001 to 20730000 | 98bac95d | 20708384, 20719648, 20722996 |
 | 1 to 1500, and 1000000001 to 1000000008 | 811fe6b6, with the cures for those three | 1284 |
-| The same | With the cure for 1284 too | None |
+| 1 to 6000, those eight, and the planted bugs | With the cure for 1284 too | None |
 
 ## Every failure
 
