@@ -38,6 +38,11 @@ func (f *Forest) Fetch(keys [][]byte) {
 		}
 		head.locate(searches)
 		f.indexMu.RUnlock()
+		for i := range searches {
+			if s := &searches[i]; s.shard != nil {
+				f.request(s.shard, &s.stub)
+			}
+		}
 		f.finish(head, searches)
 	}
 }

@@ -29,9 +29,16 @@ func (p *Path) start() uint64 { return binary.BigEndian.Uint64(p[:]) }
 type Shard struct {
 	// ID is unique among all the shards that a forest ever has.
 	ID       uint64
-	file     io.ReaderAt
+	file     File
 	table    []byte
 	checksum uint32
+}
+
+// A File holds a [Shard].
+type File interface {
+	io.ReaderAt
+	// Prefetch has the system begin to read some bytes into its cache, and does not wait for them.
+	Prefetch(offset, length int64) error
 }
 
 const (
@@ -42,7 +49,7 @@ const (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // OpenShard reads the table of a file, and none of its pages.
-func OpenShard(id uint64, file io.ReaderAt, size int64) (*Shard, error) {
+func OpenShard(id uint64, file File, size int64) (*Shard, error) {
 	var footer [footerBytes]byte
 	if size < footerBytes {
 		return nil, errMalformed
@@ -197,6 +204,17 @@ func (t *Tree) Hot() int64 {
 		return t.resident
 	}
 	return t.resident - int64(t.shards.pages*stubBytes)
+}
+
+// request sets the disk to work on a stub's page, unless that is cached. Whoever
+// requests many pages before it reads them waits about once, and not once for each.
+func (f *Forest) request(shard *Shard, s *stub) {
+	block := shard.block(&s.path)
+	if block < 0 || f.cache.get(pageID{shard.ID, block}) != nil {
+		return
+	}
+	_ = shard.file.Prefetch(shard.end(block-1), shard.end(block)-shard.end(block-1)) // The read reports any failure.
+	runtime.KeepAlive(shard)
 }
 
 // read returns the checked part of a page that a stub stands for. A failure is the forest's too.

@@ -9,15 +9,36 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 )
 
+// A coldFile counts how often its one reader waits for the disk. All that was requested arrives during one wait.
+type coldFile struct {
+	data         []byte
+	requested    []int64 // offsets
+	arrived      int     // how many of those have
+	reads, waits int
+}
+
+func (c *coldFile) Prefetch(offset, _ int64) error {
+	c.requested = append(c.requested, offset)
+	return nil
+}
+
+func (c *coldFile) ReadAt(b []byte, offset int64) (int, error) {
+	if c.reads++; !slices.Contains(c.requested[:c.arrived], offset) {
+		c.waits, c.arrived = c.waits+1, len(c.requested)
+	}
+	return bytes.NewReader(c.data).ReadAt(b, offset)
+}
+
 // oneShard returns a forest with some keys, which all lie in the first shard, and its file.
-func oneShard(t *testing.T, keys [][]byte) (*Forest, []byte) {
+func oneShard(t *testing.T, keys [][]byte) (*Forest, *coldFile) {
 	var entries []Change
 	for _, key := range keys {
 		entries = append(entries, Change{PathOf(key), key, heavyValue(key)})
 	}
-	file, stubs := Paginate(Sorted(entries))
+	data, stubs := Paginate(Sorted(entries))
+	file := &coldFile{data: data}
 	r := Restore(1<<30, nil)
-	r.Shelve(0, must.Get(OpenShard(1, bytes.NewReader(file), int64(len(file)))))
+	r.Shelve(0, must.Get(OpenShard(1, file, int64(len(data)))))
 	r.Add(stubs)
 	f := must.Get(r.Finish(Size{}))
 	t.Cleanup(f.Close)
@@ -46,11 +67,36 @@ func TestFetchedKeysAreReadWithoutTheDisk(t *testing.T) {
 			return nil
 		}
 		f.Fetch(even)
-		clear(file)
+		clear(file.data)
 		for _, key := range even {
 			if got := f.Get(key); !bytes.Equal(got, want(key)) || f.Err() != nil {
 				t.Fatalf("among keys %s, %s has %.20q: %v", name, key, got, f.Err())
 			}
+		}
+	}
+}
+
+func TestManyColdPagesShareOneWait(t *testing.T) {
+	var keys [][]byte
+	var changes []Change
+	for i := 0; len(keys) < minWorkerChanges; i++ {
+		key := fmt.Append(nil, "key", i)
+		if path := PathOf(key); path.Shard() == 0 {
+			keys, changes = append(keys, key), append(changes, Change{path, key, []byte("new")})
+		}
+	}
+	for name, use := range map[string]func(*Forest){
+		"reading ahead": func(f *Forest) { f.Fetch(keys) },
+		"a seal":        func(f *Forest) { f.head.Apply(Sorted(changes)).Release() },
+	} {
+		f, file := oneShard(t, keys)
+		file.reads, file.waits = 0, 0
+		if use(f); f.Err() != nil || file.reads != f.head.shards.pages || 4*file.waits > file.reads {
+			t.Errorf("%s waits %d times for %d reads of %d pages: %v", name, file.waits, file.reads, f.head.shards.pages, f.Err())
+		}
+		*file = coldFile{}
+		if use(f); file.reads > 0 || len(file.requested) > 0 {
+			t.Errorf("%s requests %d pages that are cached, and reads %d", name, len(file.requested), file.reads)
 		}
 	}
 }
