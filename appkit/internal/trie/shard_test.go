@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -42,6 +43,7 @@ func oneShard(t *testing.T, keys [][]byte) (*Forest, *coldFile) {
 	r.Add(stubs)
 	f := must.Get(r.Finish(Size{}))
 	t.Cleanup(f.Close)
+	file.reads, file.waits = 0, 0
 	return f, file
 }
 
@@ -76,21 +78,24 @@ func TestFetchedKeysAreReadWithoutTheDisk(t *testing.T) {
 	}
 }
 
-func TestManyColdPagesShareOneWait(t *testing.T) {
-	var keys [][]byte
-	var changes []Change
+// oneHeight returns keys of the first shard and a change to each, which are too few for a second worker.
+func oneHeight() (keys [][]byte, changes []Change) {
 	for i := 0; len(keys) < minWorkerChanges; i++ {
 		key := fmt.Append(nil, "key", i)
 		if path := PathOf(key); path.Shard() == 0 {
 			keys, changes = append(keys, key), append(changes, Change{path, key, []byte("new")})
 		}
 	}
+	return keys, Sorted(changes)
+}
+
+func TestManyColdPagesShareOneWait(t *testing.T) {
+	keys, changes := oneHeight()
 	for name, use := range map[string]func(*Forest){
 		"reading ahead": func(f *Forest) { f.Fetch(keys) },
-		"a seal":        func(f *Forest) { f.head.Apply(Sorted(changes)).Release() },
+		"a seal":        func(f *Forest) { f.head.Apply(changes).Release() },
 	} {
 		f, file := oneShard(t, keys)
-		file.reads, file.waits = 0, 0
 		if use(f); f.Err() != nil || file.reads != f.head.shards.pages || 4*file.waits > file.reads {
 			t.Errorf("%s waits %d times for %d reads of %d pages: %v", name, file.waits, file.reads, f.head.shards.pages, f.Err())
 		}
@@ -98,6 +103,18 @@ func TestManyColdPagesShareOneWait(t *testing.T) {
 		if use(f); file.reads > 0 || len(file.requested) > 0 {
 			t.Errorf("%s requests %d pages that are cached, and reads %d", name, len(file.requested), file.reads)
 		}
+	}
+}
+
+func TestABacklogTakesOneReadForEachColdKey(t *testing.T) {
+	bug := knownbug.Expect(t, "pages that are read ahead for a backlog push each other out of the cache")
+	keys, changes := oneHeight()
+	f, file := oneShard(t, keys)
+	f.cache.limit = len(file.data) / 4
+	f.Fetch(keys)
+	f.head.Apply(changes).Release()
+	if must.Do(f.Err()); file.reads > len(keys) {
+		bug.Errorf("%d keys take %d reads", len(keys), file.reads)
 	}
 }
 
