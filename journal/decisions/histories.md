@@ -58,6 +58,8 @@ These are single runs with `-runs 60`, at a load of 150. The account with nothin
 | Warm, before and after | 1.8, 0.9 | 7.7, 5.0 |
 | Cold, before and after | 18, 9 | 31, 17 |
 
+[At full size on a quiet machine](../runs/large-states.md), those 18 entries then had a p99 of 12 to 15 ms warm. Cold, the median was 19 and the p99 41 to 43.
+
 ## What failed
 
 A bundle that a suspension ends while it waits is rejected at a height that has no trace of its bytes. The first index took that for damage, and would have left the height out for good.

@@ -72,8 +72,35 @@ With a limit of 3 GiB some validator reached 3.3 meanwhile. Proofs 35 s old had 
 | A restart, with four threads that merge the saves' tables | 5.6 s | 3.2 |
 | The CPU of a genesis, with each page's nodes hashed together | 41 s | 34 |
 
+### Cold pages are requested together
+
+Uniform keys collapsed in rehearsals as soon as the files left the kernel's cache, although the disk had reads to spare. Each reader slept once for each page. Reading then took 1.2 cores, most of all that the large applications used.
+Now a group of keys first asks the kernel for all its pages (`readahead`), and then reads them. A seal does the same for each 32 changes.
+
+One run each on a quiet machine (yardstick 80): `paged.json` without its faults, with 30 s of `uniform`, `memory_gib` 4, and `--validators 1 --regions 1 --rtt-ms 0 --rate 25000 --accounts 10000000`. Another network wrote to the same disk. Every answer was right.
+
+| | Zipf: p99, ms | CPU, µs | Uniform: final a second | p99, ms | CPU, µs | Cores that read pages |
+|---|---|---|---|---|---|---|
+| In turn | 202 | 92 | 19,096 | 33,200 | 178 | 1.22 |
+| Together | 197 | 87 | 25,034 | **227** | 118 | 0.41 |
+
+`BenchmarkPages -keys 5000000 -uniform -benchtime 40x` ran alternately on four of its cores. For the cold rows, another process dropped the pages' files from the cache twice a second.
+
+| ms a height | Reading ahead | The seal | All CPU |
+|---|---|---|---|
+| Cold, in turn | 208, 203, 205 | 21, 20, 22 | 441, 423, 424 |
+| Cold, together | 50, 56, 56 | 19, 20, 21 | 238, 244, 266 |
+| Cached, in turn | 27, 27, 27 | 14, 14, 14 | 179, 179, 182 |
+| Cached, together | 30, 25, 26 | 18, 15, 15 | 197, 167, 168 |
+
+The seal finds its pages cached there, so only `TestManyColdPagesShareOneWait` shows the gain of its part.
+
+**A backlog still costs more than its share.** The node announces legs as they arrive, however long they will wait, and the cache holds the pages of two heights. So those are read for nothing, and again in their turn.
+On a crowded machine, a validator that was ten seconds behind made about 2.5 reads for each transaction, against 1.3. Reading ahead should stop while an application is that far behind.
+[30 million accounts on four validators](../runs/large-states.md) failed even with this change.
+
 ## What is left
 
 - A cold key costs about 30 µs in all: reading and hashing its page, opening it, saving five new tips, and sweeping. Packing a page's tips into one entry would cut the saves.
 - Only keys that the forecast guesses are read ahead: the sender and the first address, in one table. Any other cold key stalls a build by one read, which nobody pays for.
-- A genesis runs on one thread, and a wiped validator runs it before it takes a snapshot. A cold disk was not measured, nor were proofs of old heights in a large state. Each of those opens most of a bucket's pages.
+- A genesis runs on one thread, and a wiped validator runs it before it takes a snapshot. Proofs of old heights in a large state were not measured. Each of those opens most of a bucket's pages.

@@ -14,6 +14,7 @@
 - [growth](growth.md): Growth in a long run
 - [handbook-walk](handbook-walk.md): A walk through the handbook
 - [hundred-machines](hundred-machines.md): The bad day on 100 machines, after terms and holdings
+- [large-states](large-states.md): Large states and old reads, at full size
 - [losing-a-receipt](losing-a-receipt.md): Trying to lose a receipt, with real processes
 - [one-machine](one-machine.md): One machine, after terms and holdings
 - [other-systems](other-systems.md): Megablock beside Fabric-X and Cosmos at be37683
