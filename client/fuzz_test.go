@@ -29,7 +29,10 @@ func FuzzReplies(f *testing.F) {
 		Application: apitest.Notes, Question: &apiv1.QueryRequest_Key{Key: query.Key}, Proof: proof,
 	})))
 	history := HistoryQuery{Subject: format.Subject{Account: tx.Sender()}}
-	seed(f)(node.Service.GetHistory(ctx, connect.NewRequest(&apiv1.GetHistoryRequest{Account: tx.Sender().String(), MinHeight: uint64(height), Proof: proof})))
+	// The node indexes the heights from before its start in the background, and no call waits for that.
+	seed(f)(node.Service.GetHistory(ctx, connect.NewRequest(&apiv1.GetHistoryRequest{
+		Account: tx.Sender().String(), Cursor: format.Cursor{Height: height}.String(), MinHeight: uint64(height), Proof: proof,
+	})))
 	seed(f)(node.Service.GetLinks(ctx, connect.NewRequest(&apiv1.GetLinksRequest{})))
 	results, _ := chain.History.Results(height, 0)
 	certificate, _ := chain.History.Certificate(height)
