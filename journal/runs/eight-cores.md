@@ -128,3 +128,8 @@ So even the most starved machine waits for another. Each step takes the worst of
 **The peak has no verdict.** One generator's machine lost two thirds of its time, fell 10 s behind and gave two phases up.
 Another generator saw p99s of 515 to 1,340 ms in the 5 s windows of `peak`, 770 to 1,160 in `region` and 1,310 to 2,140 in `step`, under somewhat less than the full load. The last killed validator needed 76 s to return.
 Four validators' records were lost, since we gave the machines back before seeing that they had not been copied. The next run should have eight generators.
+
+## The fifth question
+
+What does today's build do at the peak? The only verdict is c2e09d58's, and the void run hinted at a slower return and a quicker step.
+One machine carries four validators at that rate, and 24 machines did not show the tail of 100. So 100 validators of eight cores run `peak.json` once, with eight generators of six cores.
