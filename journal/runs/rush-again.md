@@ -4,7 +4,7 @@
 
 [The queue](../decisions/rate-under-refusals.md) and [the bundles' gate](../decisions/hiccups.md) had changed, and `surge.json` and `price.json` had last failed on a starved machine. Was that a regression?
 
-**No: both pass. But `rush.json` and `pool.json` fail when the host takes a fifth of the time.**
+**None showed: `price.json` passed, and `surge.json` three times of four. But `rush.json` fails beside a flooding validator, and it and `pool.json` failed when the host took a fifth of the time.**
 
 All runs had a virtual machine of 32 cores (AMD EPYC), `--validators 4 --client shipped`, and `--cores 4`, or 6 for `price` and `pool`. None reported a violation.
 Times are p99s in ms. *Waited* is the seconds that the cores waited for the host, beside those that they ran.
@@ -45,3 +45,24 @@ A flood keeps its assured rate, and stops being a flood once it has less than al
 |---|---|---|---|---|---|
 | The ledger's longest wait | 330 | 500 | 630 | 1,585 | 3,885 |
 | With that rule | 330 | 475 | 580 | 660 | 745 |
+
+It was not kept: its one real run, below, was no better.
+
+## At `97adfcad`, in order
+
+No run waited over 2 s for the host.
+
+| Workload | Yardstick | Verdict | Figures |
+|---|---|---|---|
+| `surge.json` | 79 | **failed** | Payments **835** in `frenzy`, against 800. The crowd 1,920, at 21,200 bundles a second. CPU 60 µs a transaction. |
+| `rush-traitor.json` | 72 | **failed** | Bystanders **1,530, 935, 1,320**. Traders **1,670, 1,310**. The exchange 39,800 and 42,800. |
+| `surge.json` | 75 | passed | 675. The crowd 1,140, at 26,200. CPU 52. |
+| `surge.json` | 68 | passed | 555. The crowd 600, at 26,800. CPU 45. |
+| `rush.json --only warmup,crowd`, with `slow_cpu` leaving each validator three cores | 66 | passed | Bystanders 575 |
+| The same with the rule above | 84 | **failed** | **845** |
+
+`rush-traitor.json` is `rush.json` with one validator that ignores the shares, but proposes honestly. Unlike in [the earlier runs](../decisions/rate-under-refusals.md#results), bystanders may enter there.
+What entered there had a median of 945 to 1,110, and elsewhere 366 to 420. In `fat` the other three had a p99 of at most 505.
+So the misses are probably the bystanders that wait in the traitor's own lane. A client that left it sooner has not been tried.
+
+A steady loss of a quarter of the cores did not repeat the 11,450 of the first series, whose cause is unknown. One candidate is the lanes' credit, which knows no applications.
