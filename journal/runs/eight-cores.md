@@ -133,3 +133,23 @@ Four validators' records were lost, since we gave the machines back before seein
 
 What does today's build do at the peak? The only verdict is c2e09d58's, and the void run hinted at a slower return and a quicker step.
 One machine carries four validators at that rate, and 24 machines did not show the tail of 100. So 100 validators of eight cores run `peak.json` once, with eight generators of six cores.
+
+## The fifth answer
+
+**It misses two limits, by 20 and 5 ms, and carries the step.** One run of a74bab03, with a yardstick of 60 µs. The median machine lost 1 to 4% of its time after the warm-up, and the worst of a phase 27 to 41%.
+No rule was broken, and every request was answered, with no refusal. The run took 120 core-hours.
+
+| Phase | Limit | p50 | p99 | ms a height | c2e09d58's p99, on other machines |
+|---|---|---|---|---|---|
+| `peak` | 600 | 416 | **620** | 160 | 685 |
+| `peak`, bundles | 600 | | 590 | | |
+| `region` | 2,000 | 462 | 780 | 171 | 695 |
+| `return` | 1,000 | 424 | 685 | 162 | 735 |
+| `spikes`, bystanders | 1,000 | | 765 | 158 | 1,430 |
+| `lull`, 30,000 a second | | 308 | 414 | 144 | 480 |
+| `step` | 1,000 | 525 | 830 | 179 | 3,520 |
+| `after`, from 5 s | 600 | | **605** | 153 | 890 |
+
+A transaction cost 33.8 µs in `peak`, of which the node took 22.2. The last of the 25 killed validators was ready after 23 s, so the void run's 76 s did not recur.
+In `peak`, the median entry validator's p99 was 605 and the worst one's 960. A read took 2.7 attempts, which we have not traced.
+The worst machines lost less time than in the third run, so not all of the gain is the build's.
