@@ -15,6 +15,7 @@ Main moved during the first sweep, so each 3,000 ran on the newest commit of the
 | 20700001 to 20730000 | 98bac95d | 20708384, 20719648, 20722996 |
 | 1 to 1500, and 1000000001 to 1000000008 | 811fe6b6, with the cures for those three | 1284 |
 | 1 to 6000, those eight, and the planted bugs | With the cure for 1284 too | None |
+| 20800001 to 20830000 | cb252faa | 20809652 |
 
 ## Every failure
 
@@ -34,3 +35,4 @@ The first four rows are from earlier sweeps. A change alters what a seed does, s
 | 20719648 | The product | [Imports without end](../bugs/history/imports-without-end.md) | Mended. It passes at 98bac95d with the cure. |
 | 20722996 | The product | [A replay fetched the same heights over and over](../bugs/history/heights-fetched-over-and-over.md) | Mended. It passes at 98bac95d with the cure. |
 | 1284 | The simulation | Two of its authors advanced their shared copy of the node's state at once, which panicked | Mended by a lock |
+| 20809652 | The simulation | It scales the serving rate but not certificates, so [a besieged peer's share was less than the idle chain made](../bugs/history/a-share-of-the-serving-rate-below-the-chain.md). It fails alike without the cures for 20719648 and 20722996. | Open. The product has that bound beside many small faulty validators, which is a known issue. |

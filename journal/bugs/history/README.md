@@ -3,6 +3,7 @@
 <!-- Generated by journal/index. -->
 
 - [a-quick-liar-had-receipts-called-pruned](a-quick-liar-had-receipts-called-pruned.md): A quick liar had skipped receipts called pruned
+- [a-share-of-the-serving-rate-below-the-chain](a-share-of-the-serving-rate-below-the-chain.md): A replay's share of the serving rate can be less than the chain commits
 - [application-never-restored](application-never-restored.md): An application never came back, although a peer had what it needed
 - [archive-retried-a-failed-read](archive-retried-a-failed-read.md): An archive's application hung while it could not read a table
 - [archive-skipped-at-a-failure](archive-skipped-at-a-failure.md): An archive that had waited ten minutes for a pruned height skipped it at the next failure
