@@ -30,7 +30,8 @@ export function standing({ genesis, nodes, events, calls, cut, narrow, half }, {
   const statusAfter = (e) => { const list = statuses.get(life(e)) ?? []; for (let i = lastBefore(list, e.t1) + 1; i < list.length; i++) if (list[i].t0 > e.t1) return list[i].reply; };
   // One height less, because a quorum need only have decided the height before one that a single node has shown.
   const sinceStart = (e) => seen(e.born ?? 0) - 1, floor = (e) => Math.max(sinceStart(e), seen(e.t0 - NOTICE) - 1);
-  const stands = (e) => { const h = seen(e.t0 - NOTICE); return h > 0 && (seen(e.t1 + 3000) === h || (seen(e.t1 + 1) === h && decided.get(h + 1) > e.t1 + 250)); };
+  const staged = (e) => events.some((x) => x.must === "stand" && e.t0 > x.from + NOTICE && e.t1 < x.t); // even if a killed validator had signed the next height, and told nobody
+  const stands = (e) => { const h = seen(e.t0 - NOTICE); return h > 0 && (seen(e.t1 + 3000) === h || (seen(e.t1 + 1) === h && (decided.get(h + 1) > e.t1 + 250 || staged(e)))); };
   const spans = events.filter((x) => x.besideALiar || x.damaged), within = (kind, e) => spans.some((x) => x[kind] === e.node && e.t1 > x.from && e.t0 < x.t);
   const linksDown = (e) => events.some((x, i) => x.links && x.t < e.t1 && (events.slice(i).find((y) => y.links === false)?.t ?? Infinity) > e.t0 - 3000);
 
