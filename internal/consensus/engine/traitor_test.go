@@ -358,11 +358,11 @@ func TestAValidatorLedOnByAnOpeningDoesNotSignTwice(t *testing.T) {
 		open := a.seats[0].Newest() + 1
 
 		// From the moment of the opening, the others do not hear these two.
-		a.overhear = func(_ mesh.Topic, from int, _ []byte) {
+		a.setOverhear(func(_ mesh.Topic, from int, _ []byte) {
 			if from == first {
 				a.cut = func(from, to int) bool { return from < first && to >= first }
 			}
-		}
+		})
 		claim := traitor.vote(wire.Turn{Height: open, Round: 3}, signer.Precommit, signer.Block{})
 		var lying atomic.Bool
 		lying.Store(true)
@@ -383,7 +383,7 @@ func TestAValidatorLedOnByAnOpeningDoesNotSignTwice(t *testing.T) {
 		wipe(first, liar)
 		wipe(second, liar)
 		time.Sleep(time.Second)
-		a.overhear = nil
+		a.setOverhear(nil)
 		a.setCut(func(from, to int) bool { return from == first && to == 0 }) // so the second opens first
 		a.start(first, second)
 		time.Sleep(time.Second)
