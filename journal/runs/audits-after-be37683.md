@@ -114,3 +114,43 @@ It modelled 146,929 charges and 24,828 further copies in cuts, and compared 10,2
 | P109, P112, P114, P115 | They could be checked, and are not built. P112 needs the verifier to follow a changing roster. |
 
 In part: P81 compares no tables. P85 counts dry runs at their stated cost, and not CPU. P86 no longer claims the oldest height, as the documents do not. P90 does not start with another chain's data.
+
+## Two whole runs on an overloaded machine
+
+The load was 150 to 660 on 32 cores. During the first the disk was saturated too, so the second kept its files in memory. Neither found a wrong answer or a loss.
+
+| Commit | Last line |
+|---|---|
+| 98bac95d | `FAIL broken=P9,P16,P25,P43 kept=90/94 accepted=P9,P25 faults=134 skipped=0 unstaged=0 violations=5 lies_caught=132/135 seconds=1398` |
+| 670ee4d3 | `FAIL broken=P9,P14,P25,P30,P45,P71,P78,P104 kept=85/94 accepted=P9,P25 incomplete=returns faults=134 skipped=0 unstaged=1 violations=17 lies_caught=132/134 seconds=1313` |
+
+No rule or limit was changed for these:
+
+- **P104: nine submissions to other applications were refused beside a flood,** as `OVERLOADED` for 50 ms. That is the lane's refusal, and not the door's. The lane's credit knows no applications, so **the product misses this promise on a starved machine.**
+- **P16 and P43: no height was wholly decided within 6 s beside a twin.** Heights had taken 1.3 s before the fault, and now took up to 11. The fault alone, with its files in memory, passed six times of six.
+- **P14, P30, P45 and P71: a backfill of 3,200 heights outlasted the audit's 45 s.** It advanced steadily, and ended.
+- **"Cut off, beside a validator that says that nothing commits" was not staged.** The twin reached no quorum within 20 s, and rightly said so.
+- **The lie "a recent height cannot be read" was missed once.** Its rule needs two statuses within 0.6 s, which we think were lacking.
+
+The audit was at fault in these, and is mended:
+
+| Failure | Cause | Now |
+|---|---|---|
+| P45 and P78: a start ended with "another node is using" | It took a killed node for gone once its first thread had ended. The others, we infer, held the locks for over the 5 s that a start waits. | It awaits the last thread. |
+| No answer on waking to plant a lie in | The node had rightly refused them all. | It replaces a refusal too, by an answer 2 heights behind, where that was 30. |
+| No status of a restarted dissenter | It did not answer within 3.5 s. | After that window, it waits for one. |
+| A skipped megablock was missed | It was a stream's last, which leaves no gap. | It removes one that has a successor. |
+| No transaction of another genesis to admit | None of that fault's 414 submissions had drawn one. | It marks an admitted one as such. |
+
+### The mends of be37683's wrong answers, again
+
+These ran on 98bac95d, at the same time as the first run. Receipts and balances agreed each time.
+
+| Scene | Result |
+|---|---|
+| One of four is dead, and another is killed and started | The chain stood for 0.33 to 0.99 s, in 12 tries. |
+| One of seven is dead, a second restarts and says that it votes, and a third stops | None of 50 tries had the stall of 15 s. Two had pauses of 1.1 to 1.3 s. |
+| A key runs twice for 60 s | Six runs had 0, 0, 0, 0, 4 and 7 conflicts. Each other validator counted exactly those. A status named the second copy in all six. |
+
+Of the first group's 15 tests, ten pass unmarked, three have successors that pass, and two stand under "Limits". The four bugs that an attack on these mends found (3e48f145) have tests that pass unmarked.
+Three small mends have no test of their own: a lapse asked for under another spelling of a node's URL, which worked when tried, and the advice of a moved validator and of an archive after an upgrade.
