@@ -219,3 +219,28 @@ A model that wrote none of them read the difference of the tests, `spec/`, the w
 A proposer now cuts batches before it has checked them. A changed copy of `trial` had one of four validators forge a batch every 5.3 s, just after its last term of distrust, at 3,000 requests a second and 60 ms between regions, on a shared machine.
 None of 12 forgeries met a cut. With the node changed to leave them unchecked until they were cut, 11 of 12 did. Each cost a first build of 2 to 17 ms, and every second build succeeded. The p99 was 370 ms, against 428 in the calm before, and the checker passed. Neither capacity nor 100 validators were tried.
 In fake time, a forged batch with 5 s of work in it delayed a height only by its check.
+
+## After 5ac1cce5
+
+A model that wrote none of them read every changed test and `.ci/run`, up to cb252faa. No test is deleted, no existing workload has changed, and no test that passed has gained a mark.
+It also read the product's changes, and found no way to lose data or give a wrong answer.
+
+### Looser than before
+
+| Test | What it no longer demands | Verdict |
+|---|---|---|
+| The simulation's `checkRecovery` | That history has the results of an application's durable height, if it leapt there from below what it could replay. | The old demand was wrong: that node never made those results, as after an import. The exception ends with the next durable commit, and other leaps are still checked. |
+| `TestOnlyTheFirstRoundGivesUpEarlyAndOnlyWithoutAQuorum` | The whole wait in round 1 after a passed turn. | Inverted, by design. The whole wait is still demanded after a failed round, and now in a late one. |
+
+### Changed, and as strict
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TestReplayUsesEveryPeer` | It runs in fake time, without the real mesh. | Each peer must be asked for ten heights, where it was one. `TestAShortGapIsReplayed` has its other checks, on the real mesh. |
+| `TestAStallBehindTheProposalCostsOnePatience` | Its second round counts the first as failed. | So does the engine. The limits are the same. |
+| `TestAPowerLossWhileNoApplicationCommitsTakesNoHeight` | Its feed has a catch-up, where it had nil. | That never answers, so it supplies no lost height. |
+| `TestAnABCIApplicationIsMendedAndUpgradedWithoutAHalt` | One more check. | Stricter. |
+| `TestFetchedKeysAreReadWithoutTheDisk`, `FuzzReplies`, the simulation's `shadow` | A file that counts, a cursor in one seed, and a lock. | No assertion changed. |
+| `BenchmarkCatchUp` | It has no deadline of its own. | That spanned however many rounds were asked for. The stage's timeout bounds it. |
+| `race_trials`, in `.ci/run` | The trials run after the other packages. | The same tests and limits, on a less busy machine. A failure still fails the stage. |
+| [Five mends of the audit](audits-after-be37683.md#two-whole-runs-on-an-overloaded-machine) | The reader made these. | Another model read them, and found no rule laxer and each lie the same or smaller. |
