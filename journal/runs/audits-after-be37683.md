@@ -154,3 +154,17 @@ These ran on 98bac95d, at the same time as the first run. Receipts and balances 
 
 Of the first group's 15 tests, ten pass unmarked, three have successors that pass, and two stand under "Limits". The four bugs that an attack on these mends found (3e48f145) have tests that pass unmarked.
 Three small mends have no test of their own: a lapse asked for under another spelling of a node's URL, which worked when tried, and the advice of a moved validator and of an archive after an upgrade.
+
+## The final product
+
+These are all the runs, in order, each beside other tests. The two commits have the same product. None tried P54, which both runs above did.
+
+| Commit | Last line |
+|---|---|
+| cb252faa | `FAIL broken=P9,P25 kept=91/94 accepted=P9,P25 faults=134 skipped=0 unstaged=0 violations=5 lies_caught=131/135 seconds=840` |
+| cb252faa | `PASS broken=P9,P25 kept=91/94 accepted=P9,P25 faults=134 skipped=0 unstaged=0 violations=6 lies_caught=135/135 seconds=933` |
+| 7121319e | `PASS broken=P9,P25 kept=91/94 accepted=P9,P25 faults=134 skipped=0 unstaged=0 violations=6 lies_caught=135/135 seconds=835` |
+| 7121319e | `PASS broken=P9,P25 kept=91/94 accepted=P9,P25 faults=134 skipped=0 unstaged=0 violations=5 lies_caught=135/135 seconds=832` |
+
+**The audit was at fault in the first.** It missed four lies about health, since its rule left the end of two stalls unjudged. In one, a killed validator had signed the next height and told nobody. In the other, the next height came 146 ms after the stall.
+7121319e judges a staged stall to its end, which only widens the rule, as another model confirmed. Judged again, the kept record has all four caught, and no new violation.

@@ -222,7 +222,7 @@ In fake time, a forged batch with 5 s of work in it delayed a height only by its
 
 ## After 5ac1cce5
 
-A model that wrote none of them read every changed test and `.ci/run`, up to cb252faa. No test is deleted, no existing workload has changed, and no test that passed has gained a mark.
+A model that wrote none of them read every changed test and `.ci/run`, up to 7f7d1478. No test is deleted, no existing workload has changed, and no test that passed has gained a mark.
 It also read the product's changes, and found no way to lose data or give a wrong answer.
 
 ### Looser than before
@@ -242,5 +242,5 @@ It also read the product's changes, and found no way to lose data or give a wron
 | `TestAnABCIApplicationIsMendedAndUpgradedWithoutAHalt` | One more check. | Stricter. |
 | `TestFetchedKeysAreReadWithoutTheDisk`, `FuzzReplies`, the simulation's `shadow` | A file that counts, a cursor in one seed, and a lock. | No assertion changed. |
 | `BenchmarkCatchUp` | It has no deadline of its own. | That spanned however many rounds were asked for. The stage's timeout bounds it. |
-| `race_trials`, in `.ci/run` | The trials run after the other packages. | The same tests and limits, on a less busy machine. A failure still fails the stage. |
+| The engine's arena | Tests set its listener under its lock. | The listeners, and when they are set, are the same. |
 | [Five mends of the audit](audits-after-be37683.md#two-whole-runs-on-an-overloaded-machine) | The reader made these. | Another model read them, and found no rule laxer and each lie the same or smaller. |
