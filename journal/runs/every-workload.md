@@ -60,7 +60,7 @@ They need runs of their own.
 ## Not run at this commit
 
 `absence`, `byzantine`, `crashes`, `disagreement`, `hot`, `large`, `overlap`, `overlap-quorum`, `replay`, `rush-traitor`, `spikes`, `steps`, `steps60`, `steps75`, and in `audit/`, `outside31`, `power31`, `traitors31`, `rehearsal` and `returns`.
-There was no time. `paged`, `past` and `nation` were [measured apart](growth.md), on earlier commits.
+There was no time. `paged`, `past` and `nation` were no part of this series.
 
 ## Earlier, on a crowded machine
 
