@@ -55,7 +55,8 @@ To save time, the workloads with low rates ran ten at once, with `--client shipp
 | `clocks`, `disks` | the same | Most p99s, by up to a minute, even in `calm`; `rejoin_s` in `disks` |
 | `audit/flicker` | the same, among ten reasons | Gaps of 24 s, and **nothing settled in `after`**. The logs were not kept. It looks like the halt below, so its final audit probably did not finish. |
 
-They need runs of their own.
+They need runs of their own. Six then had one each, on the same product, with `--client shipped`, on disk and with a yardstick of 71 to 83.
+All passed: `clocks`, `disks`, `audit/flicker`, `audit/divergence`, `audit/links` and `audit/shipped`. Each used 5 to 10 cores.
 
 ## Not run at this commit
 
