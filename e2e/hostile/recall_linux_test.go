@@ -26,7 +26,7 @@ import (
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
-var fullCuts = flag.Int("full-cuts", 25, "how many cuts the traitor's small megablock names; 110 fit in the default window")
+var fullCuts = flag.Int("full-cuts", 25, "how many cuts the traitor's small megablock names")
 
 func legsOf(m *format.Manifest) (legs int) {
 	for _, sub := range m.Apps {
@@ -64,7 +64,10 @@ func awaitSmallMegablock(t *testing.T, author *enginetest.Author, stockBatches i
 // which waits behind a chain of its own. Then it runs all the tiny bundles in one megablock.
 func TestReadingASmallMegablockTakesLittleMemory(t *testing.T) {
 	n := NewNetwork(t, 1, 1, 1, 1)
-	n.SetWindow(genesis.DefaultWindow(genesis.DefaultBlockInterval))
+	// A slow proposer loses its term, so on a busy machine the traitor builds one height in thirty.
+	// The first tiny bundle must neither expire nor get its turn before the last is ordered.
+	const stretch = 4
+	n.SetWindow(stretch * genesis.DefaultWindow(genesis.DefaultBlockInterval))
 	honest, key, salt := n.Nodes[:3], testnet.Key("e2e", "traitor"), uint64(0)
 	Start(honest...)
 	sign := func(expiry format.Height, legs ...format.Leg) *format.Tx {
@@ -130,7 +133,7 @@ func TestReadingASmallMegablockTakesLittleMemory(t *testing.T) {
 		t.Fatal(first.Outcome)
 	}
 	var chain []*format.Tx
-	for range 40 * *fullCuts {
+	for range stretch * 40 * *fullCuts {
 		chain = append(chain, sign(opening.Height+n.Genesis.Window, link...))
 	}
 	filler := enginetest.Filler(n.Genesis, 0)

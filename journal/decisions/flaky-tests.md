@@ -60,3 +60,10 @@ The client now gets a copy with that address. The test's timing and limits are u
 
 Some tests with real processes allow a recovery 20 to 90 s by the clock. Of those that log their time, the least margin that we saw was a factor of three, under the race detector.
 The tests that write gigabytes take turns, and the largest needs 4.7 GB.
+
+## An attack that could not be staged
+
+`TestReadingASmallMegablockTakesLittleMemory` failed before its checks: after 40 cuts, its 25 tiny bundles had not piled up.
+It was written for a traitor that proposes every fourth height. With terms, a busy machine gave it one height in 28.
+A probe showed honest proposers running three links of its chain a height, which reaches the first tiny bundle after about 330 heights. The window had 480, and 25 cuts needed 700. The failure did not recur under the probe, so this cause is inferred.
+The chain and the window are now four times as long. The number of cuts, the patience and both bounds on memory are the same.
