@@ -1,16 +1,10 @@
 package api
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
-	"os"
-	"os/exec"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -28,97 +22,6 @@ import (
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
-
-// A tab is the web page in a real browser. An exception in it, or anything that
-// its security policy blocks, fails the test.
-type tab struct {
-	t   *testing.T
-	ctx context.Context
-}
-
-func findBrowser(t *testing.T) string {
-	for _, name := range []string{"chromium", "chromium-browser", "google-chrome", "/Applications/Google Chrome.app/Contents/MacOS/Google Chrome"} {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
-	}
-	t.Skip("there is no Chromium on PATH")
-	return ""
-}
-
-func openTab(t *testing.T, browser, address string) tab {
-	litter, err := os.MkdirTemp("", "browser") // short enough for a socket
-	Check(t, err)
-	t.Cleanup(func() { os.RemoveAll(litter) })
-	options := append(slices.Clone(chromedp.DefaultExecAllocatorOptions[:]), chromedp.ExecPath(browser), chromedp.DisableGPU,
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.StartTimeout(Patience),
-		chromedp.Env("HOME="+litter, "TMPDIR="+litter))
-	if os.Geteuid() == 0 {
-		options = append(options, chromedp.NoSandbox) // or it refuses to start
-	}
-	ctx, closeBrowser := chromedp.NewExecAllocator(context.Background(), options...)
-	t.Cleanup(closeBrowser)
-	ctx, closeTab := chromedp.NewContext(ctx)
-	Check(t, chromedp.Do(ctx, chromedp.EmulateViewport(1280, 900)))
-
-	console, drained := chromedp.Console(ctx), make(chan struct{})
-	go func() {
-		defer close(drained)
-		for message, err := range console {
-			if err == nil && (message.IsException() || message.Source == "security") {
-				t.Errorf("in the browser: %s", message)
-			}
-		}
-	}()
-	t.Cleanup(func() { closeTab(); <-drained })
-	p := tab{t, ctx}
-	p.do(chromedp.Navigate(address))
-	return p
-}
-
-func (p tab) do(steps ...chromedp.Action[chromedp.Void]) {
-	p.t.Helper()
-	ctx, cancel := context.WithTimeout(p.ctx, Patience)
-	defer cancel()
-	Check(p.t, chromedp.Do(ctx, steps...))
-}
-
-func (p tab) evaluate(script string, args ...any) string {
-	p.t.Helper()
-	text, err := chromedp.Run(p.ctx, chromedp.Evaluate[string]("String("+fmt.Sprintf(script, args...)+")"))
-	Check(p.t, err)
-	return text
-}
-
-// see waits until the elements that a selector picks hold some texts.
-func (p tab) see(selector string, wants ...string) {
-	p.t.Helper()
-	Await(p.t, fmt.Sprintf("%q in %s", wants, selector), func() bool {
-		text := p.evaluate(`[...document.querySelectorAll(%q)].map(e => e.textContent).join("\n")`, selector)
-		return !slices.ContainsFunc(wants, func(want string) bool { return !strings.Contains(text, want) })
-	})
-}
-
-func (p tab) search(text string) {
-	p.t.Helper()
-	p.evaluate(`document.querySelector("#search input").value = ""`)
-	p.do(chromedp.SendKeys("#search input", text+"\r"))
-}
-
-func (p tab) click(selector string) {
-	p.t.Helper()
-	p.evaluate(`document.querySelector(%q).dispatchEvent(new MouseEvent("click", {bubbles: true}))`, selector)
-}
-
-// fitsAPhone checks that the present view needs no scrolling sideways.
-func (p tab) fitsAPhone() {
-	p.t.Helper()
-	p.do(chromedp.EmulateViewport(360, 740))
-	if over := p.evaluate(`document.documentElement.scrollWidth - document.documentElement.clientWidth`); over != "0" {
-		p.t.Errorf("%s is %s pixels too wide for a phone", p.evaluate("location.href"), over)
-	}
-	p.do(chromedp.EmulateViewport(1280, 900))
-}
 
 func TestThePageInABrowser(t *testing.T) {
 	browser := findBrowser(t)
@@ -142,6 +45,12 @@ func TestThePageInABrowser(t *testing.T) {
 	p.fitsAPhone()
 
 	n.AwaitCharter((*genesis.Charter).Adopted)
+	for _, name := range apps.Names() { // Until the node has a schema, it describes amounts without it.
+		Await(t, "the schema of "+name, func() bool {
+			_, err := Ask(n.Nodes[0].Raw.GetSchema, &apiv1.GetSchemaRequest{Application: name})
+			return err == nil
+		})
+	}
 	lookThingsUp(p, submit)
 
 	// The exchange pauses on both validators.
@@ -209,17 +118,17 @@ func TestThePageTellsTheTruthAboutAnABCIApplication(t *testing.T) {
 	browser := findBrowser(t)
 	v := StartKVNetwork(t).Nodes[0]
 	Check(t, keyfile.Save(v.Home.AccountKeyFile("alice"), Alice))
-	Run(t, "tx", "--from", "alice", "kv", "name=satoshi", "--home", string(v.Home), "--timeout", Patience.String())
+	receipt := RunJSON[struct{ Height format.Height }](t, "tx", "--from", "alice", "kv", "name=satoshi", "--home", string(v.Home), "--timeout", Patience.String())
+	v.AwaitHeight(receipt.Height) // The receipt may be another node's.
 
 	// The kvstore rejects nothing in a block, so a proxy stages that.
 	mux := http.NewServeMux()
-	mux.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: v.API}))
+	mux.Handle("/", proxyTo(v, nil))
 	mux.HandleFunc("/page/transactions/{code}", func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, `{"state": "rejected", "height": 1, "code": %q}`, r.PathValue("code"))
 	})
-	var queries atomic.Int32
-	mux.HandleFunc("/flaky"+apiv1connect.NodeServiceQueryProcedure, func(w http.ResponseWriter, _ *http.Request) {
-		if queries.Add(1)%2 == 0 { // The key is absent, and then the named query fails.
+	mux.HandleFunc("/flaky"+apiv1connect.NodeServiceQueryProcedure, func(w http.ResponseWriter, r *http.Request) {
+		if question, _ := io.ReadAll(r.Body); strings.Contains(string(question), "callText") { // The key is absent, and then the named query fails.
 			http.Error(w, `{"code": "unavailable", "message": "the application is down"}`, http.StatusServiceUnavailable)
 		} else {
 			_, _ = io.WriteString(w, `{"height": "1"}`)
@@ -245,6 +154,60 @@ func TestThePageTellsTheTruthAboutAnABCIApplication(t *testing.T) {
 	p.see("#detail", "the application is down")
 }
 
+// Each mishap lasts until the page has shown it, and then nobody touches the page.
+func TestAViewRecoversFromAFailureThatPasses(t *testing.T) {
+	browser := findBrowser(t)
+	n := NewNetworkOf(t, BuiltIn("ledger"), 1)
+	n.EditGenesis(func(g *genesis.Genesis) { g.Network = "dev" })
+	Start(n.Nodes...)
+	AwaitReady(n.Nodes...)
+	n.AwaitCharter(HasEveryOperator)
+	n.Nodes[0].AwaitHeight(2)
+
+	type mishap struct {
+		path                string
+		serve               http.HandlerFunc
+		view, during, after string
+	}
+	busy := func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"code": "unavailable", "message": "it is busy"}`, http.StatusServiceUnavailable)
+	}
+	cutOff := func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", "100")
+		_, _ = io.WriteString(w, "{")
+	}
+	hangUp := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+	var staged atomic.Pointer[mishap]
+	node := proxyTo(n.Nodes[0], nil)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if m := staged.Load(); m != nil && m.path == r.URL.Path {
+			m.serve(w, r)
+		} else {
+			node.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(proxy.Close)
+
+	staged.Store(&mishap{path: apiv1connect.NodeServiceGetStatusProcedure, serve: busy})
+	p := openTab(t, browser, proxy.URL)
+	p.see("#phase", "No answer")
+	staged.Store(nil)
+	p.see("#compose:not([hidden])", "Send")
+
+	for _, m := range []mishap{
+		{apiv1connect.NodeServiceGetSchemaProcedure, cutOff, "state/ledger nonsense", "no such key", "no table or query"},
+		{apiv1connect.NodeServiceQueryProcedure, busy, "state/ledger issued nonsense", "it is busy", "no such key"},
+		{"/page/heights/1", hangUp, "height/1", "Failed to fetch", "the time and the roots"},
+		{apiv1connect.NodeServiceGetRootsProcedure, busy, "height/2", "Not verified", "the time and the roots"},
+	} {
+		staged.Store(&m)
+		p.evaluate("location.hash = %q", "#/"+m.view)
+		p.see("#detail", m.during)
+		staged.Store(nil)
+		p.see("#detail", m.after)
+	}
+}
+
 // The states that are brief or rare are staged, by a proxy that answers for the
 // node's status. It serves under a prefix, as an operator's might.
 func TestThePageShowsAlarmsAndProgress(t *testing.T) {
@@ -257,7 +220,7 @@ func TestThePageShowsAlarmsAndProgress(t *testing.T) {
 		staged.Store(protojson.Format(status))
 	}
 	mux := http.NewServeMux()
-	mux.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: v.API}))
+	mux.Handle("/", proxyTo(v, nil))
 	mux.HandleFunc(apiv1connect.NodeServiceGetStatusProcedure, func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(w, staged.Load().(string))
 	})

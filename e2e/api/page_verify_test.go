@@ -6,8 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strings"
 	"testing"
 
@@ -63,10 +61,9 @@ func TestThePageSendsOnDevAndVerifiesWhatItShows(t *testing.T) {
 	Start(n.Nodes...)
 	AwaitReady(n.Nodes...)
 	n.AwaitCharter(HasEveryOperator)
-	node := &url.URL{Scheme: "http", Host: n.Nodes[0].API}
 
 	const hostile = `<img src=x onerror=alert(1)>`
-	p := openTab(t, browser, node.String())
+	p := openTab(t, browser, "http://"+n.Nodes[0].API)
 	p.see("#compose:not([hidden])", "Send")
 	p.click("#compose")
 	p.see("#detail", "Send a bundle")
@@ -99,8 +96,7 @@ func TestThePageSendsOnDevAndVerifiesWhatItShows(t *testing.T) {
 		{bundle, "USD 5000000", "USD 9000000", "the proven call is “withdraw USD 5000000”"},
 		{account, "99995000000", "99999000000", "the proven value in ledger"},
 	} {
-		proxy := httputil.NewSingleHostReverseProxy(node)
-		proxy.ModifyResponse = func(r *http.Response) error {
+		proxy := proxyTo(n.Nodes[0], func(r *http.Response) error {
 			if !strings.Contains(r.Header.Get("Content-Type"), "json") {
 				return nil
 			}
@@ -109,7 +105,7 @@ func TestThePageSendsOnDevAndVerifiesWhatItShows(t *testing.T) {
 			r.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte(lie.said), []byte(lie.told))))
 			r.Header.Del("Content-Length")
 			return err
-		}
+		})
 		liar := httptest.NewServer(proxy)
 		t.Cleanup(liar.Close)
 		p.do(chromedp.Navigate(liar.URL + "/" + lie.view))

@@ -2,18 +2,18 @@
 // because a key with real money does not belong in a page that a node serves.
 
 import {byId, card, fill, html} from './dom.js';
-import {call} from './node.js';
+import {call} from './persist.js';
 import {connect} from './verify.js';
 
-const isDev = async () => (await call('GetStatus', {})).network === 'dev';
+const isDev = status => status.network === 'dev';
 
-export const offerComposing = () => isDev().then(dev => { byId('compose').hidden = !dev; }, () => {});
+export const offerComposing = status => { byId('compose').hidden = !isDev(status); };
 
 const example = 'ledger withdraw USD 5000000\nexchange swap 0 USD all 1\nledger deposit @me EUR all';
 let form; // is kept, so that the key and the legs are still there for the next
 
 export async function compose() {
-  if (!await isDev()) throw new Error('The page sends transactions only on the network of “megablock dev”.');
+  if (!isDev(await call('GetStatus', {}))) throw new Error('The page sends transactions only on the network of “megablock dev”.');
   if (!form) {
     const field = (label, input) => html('label', html('span.quiet', label), input);
     form = html('form.compose',

@@ -2,8 +2,8 @@
 // address's fragment names the view, so that each can be linked to.
 
 import {accountLink, byId, card, fill, heightLink, html, number, plural, readable, short} from './dom.js';
-import {compose, offerComposing} from './compose.js';
-import {call, get} from './node.js';
+import {compose} from './compose.js';
+import {call, get, persist} from './persist.js';
 import {transactions} from './figures.js';
 import {quorum, signers} from './signers.js';
 import {historyOf, verifyHeight, verifyReads, verifyTransaction} from './verify.js';
@@ -19,7 +19,6 @@ export function startLookUps(of) {
     location.hash = fragmentFor(text);
   });
   addEventListener('hashchange', route);
-  offerComposing();
   route();
 }
 
@@ -32,7 +31,9 @@ function fragmentFor(text) {
 
 const views = new Map(Object.entries({height, transaction, account, state, compose}));
 
-async function route() {
+const route = () => persist(draw);
+
+async function draw(first) {
   const fragment = location.hash;
   const [path, query] = fragment.split('?');
   const [, name, subject = ''] = path.split('/');
@@ -42,7 +43,7 @@ async function route() {
   if (fragment !== location.hash) return; // a newer look-up has begun
   [byId('live').hidden, byId('detail').hidden] = [!!view, !view];
   fill(byId('detail'), html('a.back', {href: '#'}, '← Live'), content);
-  if (query === undefined) scrollTo(0, 0);
+  if (first && query === undefined) scrollTo(0, 0);
 }
 
 const facts = pairs => html('dl', Object.entries(pairs).map(([name, value]) => value && [html('dt', name), html('dd', value)]));

@@ -3,6 +3,7 @@
 import {byId} from './dom.js';
 import {call, get} from './node.js';
 import {Board} from './board.js';
+import {offerComposing} from './compose.js';
 import {Figures} from './figures.js';
 import {Health} from './health.js';
 import {showCharter, showSigners} from './signers.js';
@@ -39,6 +40,7 @@ function show(status, news) {
     get('network').then(now => { Object.assign(network, now); charter = status.charterStart; }, () => {});
   }
   showCharter(status);
+  offerComposing(status);
   const follows = news.megablocks.length === 0 || news.megablocks[0].height === megablocks.at(-1)?.height + 1;
   megablocks = [...(follows ? megablocks : []), ...news.megablocks].slice(-keptMegablocks);
 

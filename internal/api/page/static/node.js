@@ -3,11 +3,20 @@
 
 const timeoutMs = 8000;
 
+// The same request may succeed later. The TypeScript client has an error of this name and meaning too.
+class Unanswered extends Error {
+  name = 'Unanswered';
+}
+
+const passingStatuses = [429, 502, 503, 504];
+
 async function request(path, options) {
-  const reply = await fetch(path, {...options, signal: AbortSignal.timeout(timeoutMs)});
+  const reply = await fetch(path, {...options, signal: AbortSignal.timeout(timeoutMs)}).catch(error => { throw new Unanswered(error.message); });
   const body = await reply.json().catch(() => null);
-  if (!reply.ok || !body) throw new Error(body?.message ?? `the node answered ${reply.status}`, {cause: body?.code});
-  return body;
+  if (reply.ok && body) return body;
+  if (reply.ok) throw new Unanswered('the node’s reply was cut off or garbled');
+  const Failure = passingStatuses.includes(reply.status) ? Unanswered : Error;
+  throw new Failure(body?.message ?? `the node answered ${reply.status}`, {cause: body?.code});
 }
 
 // get reads one of the page's own views.

@@ -2,6 +2,7 @@
 // page and the genesis come from the same node, so each verdict names the genesis, for the reader to compare.
 
 import {fill, html, short} from './dom.js';
+import {noteFailure} from './persist.js';
 
 const limits = {timeoutMs: 6000};
 let connection;
@@ -30,7 +31,7 @@ function verdict(check) {
   connect().then(async connected => {
     const genesis = connected.sdk.hex(connected.client.genesis.hash);
     say('good', 'Verified', html('span.quiet', 'from the genesis ', html('code', {title: genesis}, short(genesis)), `: ${await check(connected)}.`));
-  }).catch(error => (error instanceof Mismatch ? say('bad', 'False:', html('bdi', error.message)) : say('warn', 'Not verified:', html('bdi', error.message))));
+  }).catch(noteFailure).catch(error => (error instanceof Mismatch ? say('bad', 'False:', html('bdi', error.message)) : say('warn', 'Not verified:', html('bdi', error.message))));
   return line;
 }
 
@@ -64,7 +65,7 @@ export const verifyTransaction = (t, network, showCharge) => verdict(async ({sdk
     application: proven.application ? [t.legs[i].application, proven.application] : [],
     call: kit ? sameCall(sdk, t.legs[i].call, sdk.showLeg(proven).replace(/"(?:[^"\\]|\\.)*"|%(\d+)\.(\d+)/g, fed)) : [],
   }));
-  client.charge(receipt, entry.transaction, limits).then(showCharge, () => {});
+  client.charge(receipt, entry.transaction, limits).catch(noteFailure).then(showCharge, () => {});
   return kit ? 'the outcome, the parties and the calls' : 'the outcome and the parties';
 });
 
@@ -80,7 +81,7 @@ export const verifyReads = reads => verdict(async ({sdk, client}) => {
 // historyOf gives a page of an account's history, newest first, in the shape of the node's own listings.
 export async function historyOf(address, before) {
   const {sdk, client} = await connect();
-  const page = await client.history({account: sdk.Address.parse(address)}, {cursor: before, newestFirst: true, ...limits});
+  const page = await client.history({account: sdk.Address.parse(address)}, {cursor: before, newestFirst: true, ...limits}).catch(noteFailure);
   const entries = page.entries.map(({transaction, receipt}) => ({
     id: receipt.id, height: receipt.height, state: receipt.outcome.status, memo: sdk.textOf(transaction.memo),
     legs: transaction.legs.map(leg => ({application: leg.application, call: sdk.showLeg(leg)})),
