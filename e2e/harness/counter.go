@@ -92,6 +92,27 @@ func Amended(app appkit.App, oldest string) appkit.App {
 	return app
 }
 
+// Botched returns a release whose rules 2 have a flaw, if it is told one: it "rejects" every call, or "diverges"
+// from the release that has "none". Its rules 3 are sound.
+func Botched(app appkit.App, flaw string) appkit.App {
+	if flaw == "" {
+		return app
+	}
+	app = Amended(app, "0")
+	app.Rules = 3
+	sound := app.Run
+	app.Run = func(leg *appkit.Leg) error {
+		if leg.Rules == 2 && flaw != "none" {
+			Count.Set(leg, Count.Get(leg)+1)
+			if flaw == "rejects" {
+				return appkit.Reject("botched", "the count cannot be migrated")
+			}
+		}
+		return sound(leg)
+	}
+	return app
+}
+
 var (
 	AddSeven   = SignedBy(Alice, client.Leg("counter", "add", format.Uint(7)))
 	CountQuery = client.Query{Application: "counter", Key: format.EncodeCall("count")}

@@ -34,7 +34,8 @@ func Main(m *testing.M) {
 		panic(serveSnapshottingApp(address, os.Getenv("ABCI_DATA")))
 	}
 	if os.Getenv("MEGABLOCK_APPLICATION") != "" { // a node has started this program
-		appkit.Main(Amended(Upgraded(Counter(os.Getenv("COUNTER_IS_FAULTY") != ""), os.Getenv("COUNTER_RULES_FROM")), os.Getenv("COUNTER_OLDEST_RULES")))
+		counter := Upgraded(Counter(os.Getenv("COUNTER_IS_FAULTY") != ""), os.Getenv("COUNTER_RULES_FROM"))
+		appkit.Main(Botched(Amended(counter, os.Getenv("COUNTER_OLDEST_RULES")), os.Getenv("COUNTER_FLAW")))
 		return
 	}
 	defer preparePrograms()()

@@ -45,6 +45,7 @@ func (r *Replica) WatchReports() {
 	r.watchAlarm()
 	if r.session != nil {
 		r.forgetLeftOut(r.session)
+		r.watchRules(r.session)
 	}
 }
 

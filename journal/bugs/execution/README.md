@@ -7,6 +7,7 @@
 - [archive-waited-for-a-dead-application](archive-waited-for-a-dead-application.md): An archive that was long away stayed out while one of its applications was down
 - [dead-application-before-the-first-height](dead-application-before-the-first-height.md): An application that was down before the first height stopped all the others
 - [dispute-filled-the-disk](dispute-filled-the-disk.md): During a dispute, one faulty proposer could fill every validator's disk
+- [dispute-outlived-an-upgrade](dispute-outlived-an-upgrade.md): Under quarantine, a bundle's dispute outlived a suspension and a second upgrade
 - [dissent-not-saved](dissent-not-saved.md): A dissent that could not be saved was forgotten at a restart
 - [dissent-was-lowered](dissent-was-lowered.md): A dissent could end below the height that had begun it
 - [dissenter-wrongly-made-to-vote](dissenter-wrongly-made-to-vote.md): The simulation demanded a vote of a dissenter that could not be shown right
