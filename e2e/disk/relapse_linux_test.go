@@ -50,7 +50,7 @@ func admit(v *Node) patient {
 	v.Configure(func(c *config.Config) { c.Data = filepath.Join(root, "disk", "data") })
 	v.T.Cleanup(func() {
 		if log, _ := os.ReadFile(v.Home.LogFile("ledger")); v.T.Failed() {
-			v.T.Logf("%s's ledger ends:\n%s", v.Name, log[max(len(log)-1000, 0):])
+			v.T.Logf("background: %s's ledger ends:\n%s", v.Name, log[max(len(log)-1000, 0):])
 		}
 	})
 	return patient{v, filepath.Join(root, "backup"), losePower}

@@ -132,7 +132,7 @@ func (n *Network) Connect(nodes ...*Node) *client.Client {
 var Crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
 
 // InspectLogs fails the test if any process crashed, and shows the nodes' logs
-// if the test failed.
+// if the test failed. .ci/run prints such background before the test's own messages.
 func InspectLogs(t *testing.T, dir string) {
 	nodes, _ := filepath.Glob(filepath.Join(dir, "*/*.log"))
 	applications, _ := filepath.Glob(filepath.Join(dir, "*/logs/*.log"))
@@ -145,7 +145,7 @@ func InspectLogs(t *testing.T, dir string) {
 	for _, path := range nodes {
 		if log, _ := os.ReadFile(path); t.Failed() {
 			lines := strings.Split(string(log), "\n")
-			t.Logf("%s ends:\n%s", path, strings.Join(lines[max(0, len(lines)-30):], "\n"))
+			t.Logf("background: %s ends:\n%s", path, strings.Join(lines[max(0, len(lines)-30):], "\n"))
 		}
 	}
 }
@@ -210,7 +210,7 @@ func Start(nodes ...*Node) {
 		v.Process = spawn(v.T, cmp.Or(v.Program, Megablock()), v.Home.Path("node.log"), nil, "start", "--home", string(v.Home))
 		v.T.Cleanup(func() {
 			if v.T.Failed() {
-				v.T.Logf("%s: %v", v.Name, v.Status())
+				v.T.Logf("background: %s: %v", v.Name, v.Status())
 			}
 		})
 	}

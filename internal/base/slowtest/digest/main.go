@@ -5,6 +5,8 @@
 //
 // A package that fails has a line too. The seconds are the test's own or its slowest subtest's,
 // and leave out waits for a turn at the machine.
+//
+// A failed test's messages that begin with "background: " are printed first, so that its own stand next to its verdict.
 package main
 
 import (
@@ -21,8 +23,14 @@ import (
 	"strings"
 )
 
-// waited matches what e2e/harness logs.
-var waited = regexp.MustCompile(`waited ([0-9.]+) s for its turn`)
+// These match what e2e/harness logs.
+var (
+	waited     = regexp.MustCompile(`waited ([0-9.]+) s for its turn`)
+	background = regexp.MustCompile(`^    \S+:\d+: background: `)
+)
+
+// continuation begins each line of a test's message but the first.
+const continuation = "        "
 
 // An event is described by go doc test2json.
 type event struct {
@@ -80,6 +88,21 @@ func (r *running) note(line string) {
 	}
 }
 
+// report returns the output with the background first.
+func (r *running) report() string {
+	var first, last strings.Builder
+	to := &last
+	for line := range strings.Lines(r.output.String()) {
+		if background.MatchString(line) {
+			to = &first
+		} else if !strings.HasPrefix(line, continuation) {
+			to = &last
+		}
+		to.WriteString(line)
+	}
+	return first.String() + last.String()
+}
+
 // tests are those of one package that have not ended.
 type tests map[string]*running
 
@@ -96,11 +119,11 @@ func (all tests) end(e event, out, results io.Writer) {
 	switch {
 	case e.Action == "fail" && e.Test == "":
 		for _, name := range slices.Sorted(maps.Keys(all)) { // A crash or a timeout has cut them short.
-			fmt.Fprintf(out, "--- UNFINISHED: %s\n%s", name, &all[name].output)
+			fmt.Fprintf(out, "--- UNFINISHED: %s\n%s", name, all[name].report())
 		}
 		fallthrough
 	case e.Action == "fail":
-		fmt.Fprint(out, &ended.output)
+		fmt.Fprint(out, ended.report())
 	case e.Action == "pass" && e.Test == "" && !strings.Contains(ended.output.String(), "[no tests to run]"):
 		fmt.Fprintf(out, "ok  \t%s\t%.3fs\n", e.Package, e.Elapsed)
 	}

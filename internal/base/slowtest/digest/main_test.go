@@ -1,6 +1,7 @@
 package main
 
 import (
+	"io"
 	"strings"
 	"testing"
 )
@@ -29,5 +30,27 @@ func TestOnlyFailuresAreShownAndWaitsAreNotCounted(t *testing.T) {
 	}
 	if want := "pass 3.0 a TestA\nfail 1.0 b TestB\nfail 2.0 b \n"; results.String() != want {
 		t.Errorf("the results are %q, want %q", &results, want)
+	}
+}
+
+func TestAFailuresOwnMessageComesLast(t *testing.T) {
+	const events = `
+{"Action":"output","Test":"T","Output":"    a_test.go:1: wrong:\n"}
+{"Action":"output","Test":"T","Output":"        very\n"}
+{"Action":"output","Test":"T","Output":"    network.go:2: background: a long line "}
+{"Action":"output","Test":"T","Output":"comes in parts\n"}
+{"Action":"output","Test":"T","Output":"        started\n"}
+{"Action":"output","Test":"T","Output":"--- FAIL: T (1.00s)\n"}
+{"Action":"fail","Test":"T"}
+`
+	const want = `    network.go:2: background: a long line comes in parts
+        started
+    a_test.go:1: wrong:
+        very
+--- FAIL: T (1.00s)
+`
+	var out strings.Builder
+	if err := digest(strings.NewReader(events), &out, io.Discard); err != nil || out.String() != want {
+		t.Errorf("it prints %q and returns %v, want %q", &out, err, want)
 	}
 }
