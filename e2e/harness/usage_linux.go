@@ -55,3 +55,8 @@ func (v *Node) PeakMemory() int {
 	status := must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/status", AwaitPID(v.T, v.Process.PIDFile))))
 	return must.Get(strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))) >> 10
 }
+
+// ResetPeakMemory lowers the peak to what is resident now, so that an earlier one hides no growth.
+func (v *Node) ResetPeakMemory() {
+	Check(v.T, os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", AwaitPID(v.T, v.Process.PIDFile)), []byte("5"), 0o200))
+}

@@ -3,6 +3,7 @@ package hostile
 import (
 	"context"
 	"flag"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -13,11 +14,10 @@ import (
 
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/apps"
-	"tidewater.example/megablock/client"
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/engine/contract"
 	"tidewater.example/megablock/internal/consensus/engine/enginetest"
 	realnode "tidewater.example/megablock/internal/node"
 	"tidewater.example/megablock/internal/node/config"
@@ -35,49 +35,50 @@ func legsOf(m *format.Manifest) (legs int) {
 	return legs
 }
 
-// awaitSmallMegablock returns the height that runs all the tiny bundles. The race detector
-// needs seconds for each full cut, so only there each has a patience of its own.
-func awaitSmallMegablock(t *testing.T, author *enginetest.Author, stockBatches int) (height format.Height) {
-	notary, _ := author.Genesis.Part("notary")
-	for cuts, began := 0, time.Now(); height == 0; cuts++ {
-		if cuts > 4**fullCuts || time.Since(began) > Patience && !HasRaceDetector() {
-			t.Fatalf("after %d cuts and %v the tiny bundles have not piled up", cuts, time.Since(began))
-		}
-		Await(t, "a full cut, or the small megablock", func() bool {
-			decided := 0
-			for _, m := range author.Decided() {
-				if legs := m.Apps[notary].Legs; len(m.Cut) == 0 && legs >= *fullCuts && legs == legsOf(m) {
-					height = m.Height
-					return true
-				}
-				if len(m.Cut) == 1 && m.Cut[0].Count > stockBatches {
-					decided++
-				}
-			}
-			return decided > cuts
-		})
-	}
-	return height
+// A vetoingChain votes only for the megablocks that it likes.
+type vetoingChain struct {
+	contract.Chain
+	likes func(contract.Round) bool
 }
 
-// At each of its turns the traitor orders the same 33 MB, and one tiny bundle,
-// which waits behind a chain of its own. Then it runs all the tiny bundles in one megablock.
-func TestReadingASmallMegablockTakesLittleMemory(t *testing.T) {
-	n := NewNetwork(t, 1, 1, 1, 1)
-	// A slow proposer loses its term, so on a busy machine the traitor builds one height in thirty.
-	// The first tiny bundle must neither expire nor get its turn before the last is ordered.
-	const stretch = 4
-	n.SetWindow(stretch * genesis.DefaultWindow(genesis.DefaultBlockInterval))
-	honest, key, salt := n.Nodes[:3], testnet.Key("e2e", "traitor"), uint64(0)
-	Start(honest...)
-	sign := func(expiry format.Height, legs ...format.Leg) *format.Tx {
-		salt++
-		return must.Get(format.Draft{Genesis: n.Genesis.Hash(), Salt: salt, Expiry: expiry, Legs: legs}.Sign(key))
+func (c vetoingChain) Verify(ctx context.Context, round contract.Round, manifest []byte) bool {
+	return c.likes(round) && c.Chain.Verify(ctx, round, manifest)
+}
+
+// Declines never does, since no other proposer could end the height.
+func (vetoingChain) Declines(int, bool) bool { return false }
+
+// awaitSmallMegablock returns the height that runs all the tiny bundles. The race detector
+// needs seconds for each full cut, so only there each has a patience of its own.
+func awaitSmallMegablock(t *testing.T, author *enginetest.Author, stockBatches int) format.Height {
+	notary, _ := author.Genesis.Part("notary")
+	for next, cuts, began := 0, 0, time.Now(); ; next++ {
+		if time.Since(began) > Patience && !HasRaceDetector() {
+			t.Fatalf("after %d cuts and %v the tiny bundles have not piled up", cuts, time.Since(began))
+		}
+		Await(t, fmt.Sprintf("a height after %d full cuts", cuts), func() bool { return len(author.Decided()) > next })
+		switch m := author.Decided()[next]; {
+		case legsOf(m) > 0:
+			if len(m.Cut) > 0 || cuts != *fullCuts || m.Apps[notary].Legs < cuts || m.Apps[notary].Legs != legsOf(m) {
+				t.Fatalf("after %d full cuts, height %d orders %d runs and has %d legs", cuts, m.Height, len(m.Cut), legsOf(m))
+			}
+			return m.Height
+		case len(m.Cut) == 1 && m.Cut[0].Count > stockBatches:
+			cuts++
+		}
 	}
+}
+
+// At each of its turns the traitor orders the same 33 MB, and one tiny bundle. Then it runs all the tiny bundles in one megablock.
+// One validator is away, so the traitor's veto keeps the others from running any sooner, however the turns fall.
+func TestReadingASmallMegablockTakesLittleMemory(t *testing.T) {
+	const traitor = 3
+	n := NewNetwork(t, 1, 1, 1, 1)
+	honest, key := n.Nodes[:2], testnet.Key("e2e", "traitor")
+	Start(honest...)
 
 	var (
 		stock  atomic.Pointer[[]*format.Batch]
-		link   []format.Leg // set before the stock
 		author = &enginetest.Author{Genesis: n.Genesis}
 	)
 	author.Write = func(height format.Height, backlog order.Backlog) *enginetest.Script {
@@ -86,21 +87,14 @@ func TestReadingASmallMegablockTakesLittleMemory(t *testing.T) {
 		}
 		var transcript format.Transcript
 		for b := range backlog.Waiting.All() {
-			if len(b.Parts) == 2 {
-				outcome := format.Reject(0, appkit.CodeMalformed, "the call does not decode")
-				transcript = append(transcript, format.Entry{Bundle: b.Position, Outcome: outcome})
-			}
+			outcome := format.Reject(0, appkit.CodeMalformed, "the call does not decode")
+			transcript = append(transcript, format.Entry{Bundle: b.Position, Outcome: outcome})
 		}
 		if len(transcript) >= *fullCuts {
 			return &enginetest.Script{Transcript: transcript}
 		}
-		old := enginetest.RunOf(*stock.Load()...)
-		// The chain must not shrink, or honest proposers would find the tiny bundle the lightest.
-		var txs []*format.Tx
-		for range 40 {
-			txs = append(txs, sign(height+n.Genesis.Window-1, link...))
-		}
-		fresh := author.Chain(old.Tip, append(txs, sign(height+n.Genesis.Window-1, format.Leg{App: "notary"}, format.Leg{App: "notary"})))
+		tiny := format.Draft{Genesis: n.Genesis.Hash(), Expiry: height + n.Genesis.Window - 1, Legs: []format.Leg{{App: "notary"}, {App: "notary"}}}
+		fresh := author.Chain(enginetest.RunOf(*stock.Load()...).Tip, []*format.Tx{must.Get(tiny.Sign(key))})
 		author.Send(fresh...)
 		return &enginetest.Script{Cut: format.Cut{enginetest.RunOf(append(slices.Clip(*stock.Load()), fresh...)...)}}
 	}
@@ -108,48 +102,32 @@ func TestReadingASmallMegablockTakesLittleMemory(t *testing.T) {
 	left := make(chan error, 1)
 	go func() {
 		left <- realnode.Run(ctx, realnode.Options{
-			Home: n.Nodes[3].Home, Logger: slog.New(slog.DiscardHandler), AppCommand: []string{Megablock(), "app"}, BuiltIn: apps.Names(),
-			WrapNetwork: author.WrapNetwork, WrapChain: author.WrapChain,
+			Home: n.Nodes[traitor].Home, Logger: slog.New(slog.DiscardHandler), AppCommand: []string{Megablock(), "app"}, BuiltIn: apps.Names(),
+			WrapNetwork: author.WrapNetwork,
+			WrapChain: func(chain contract.Chain) contract.Chain {
+				return vetoingChain{author.WrapChain(chain), func(round contract.Round) bool { return stock.Load() == nil || round.Proposer == traitor }}
+			},
 		})
 	}()
-	AwaitReady(n.Nodes...)
+	AwaitReady(honest[0], honest[1], n.Nodes[traitor])
 	following, stopFollowing := context.WithCancel(ctx)
 	followed := make(chan struct{})
 	go func() { author.Run(following); close(followed) }()
 
-	// Each link of the chain collects what the one before has paid in, and adds a tip.
-	self, all, zero, one := format.AddressOf(key).Value(), appkit.All().Value(), format.Uint(0), format.Uint(1)
-	stamp := func(tip format.Value) format.Leg {
-		return client.Leg("notary", "stamp", zero, format.Bytes(make([]byte, 32)), tip)
-	}
-	pay := client.Leg("invoices", "pay", self, zero, all)
-	opening := must.Get(n.Client.Submit(Patient(t), SignedBy(key,
-		client.Leg("invoices", "issue", zero, self, format.Uint(1<<50), format.Uint(1<<20), one), pay)))
-	if opening.Outcome.Status != format.Applied {
-		t.Fatal(opening.Outcome)
-	}
-	link = slices.Concat([]format.Leg{client.Leg("invoices", "collect", self, zero), stamp(one)}, slices.Repeat([]format.Leg{stamp(zero)}, 13), []format.Leg{pay})
-	if first := must.Get(n.Client.Submit(Patient(t), SignedBy(key, link...))); first.Outcome.Status != format.Applied {
-		t.Fatal(first.Outcome)
-	}
-	var chain []*format.Tx
-	for range stretch * 40 * *fullCuts {
-		chain = append(chain, sign(opening.Height+n.Genesis.Window, link...))
-	}
 	filler := enginetest.Filler(n.Genesis, 0)
 	batches := author.Chain(format.Hash{}, slices.Repeat([]*format.Tx{filler}, 4*8_300_000/(len(filler.Bytes)+2)))
 	for some := range slices.Chunk(batches, 8) { // A lane's credit has no room for more at once.
 		author.Send(some...)
 		time.Sleep(2 * time.Second)
 	}
-	author.Send(author.Chain(format.Hash{}, chain)...)
-	time.Sleep(2 * time.Second)
 	began := time.Now()
 	stock.Store(&batches)
 
 	height := awaitSmallMegablock(t, author, len(batches))
+	stock.Store(nil)
 	t.Logf("height %d was decided after %v", height, time.Since(began))
-	crashed := honest[1]
+	asked, crashed := honest[0], honest[1]
+	asked.AwaitHeight(height + 1)
 	crashed.AwaitHeight(height + 1)
 	usual := crashed.PeakMemory()
 	Kill(crashed)
@@ -159,7 +137,8 @@ func TestReadingASmallMegablockTakesLittleMemory(t *testing.T) {
 	Check(t, <-left)
 
 	// Anyone asks one node for that megablock.
-	asked, before := honest[0], honest[0].PeakMemory()
+	asked.ResetPeakMemory()
+	before := asked.PeakMemory()
 	began = time.Now()
 	reply, err := Ask(asked.Raw.GetMegablock, &apiv1.GetMegablockRequest{Height: uint64(height), WithTransactions: true})
 	Check(t, err)

@@ -66,4 +66,27 @@ The tests that write gigabytes take turns, and the largest needs 4.7 GB.
 `TestReadingASmallMegablockTakesLittleMemory` failed before its checks: after 40 cuts, its 25 tiny bundles had not piled up.
 It was written for a traitor that proposes every fourth height. With terms, a busy machine gave it one height in 28.
 A probe showed honest proposers running three links of its chain a height, which reaches the first tiny bundle after about 330 heights. The window had 480, and 25 cuts needed 700. The failure did not recur under the probe, so this cause is inferred.
-The chain and the window are now four times as long. The number of cuts, the patience and both bounds on memory are the same.
+Making the chain and the window four times as long only moved the odds, and raised the peak that the bounds start from by about 100 MB.
+
+Now there is no chain. One honest validator stays away, so the traitor's vote is needed, and it votes only at its own turns. Each of 26 heights is then its own.
+The test no longer shows that a traitor can stage this without a veto. It does check that exactly 25 full cuts came first, and it resets the peak before the request. The patience and both bounds are the same.
+
+| On a busy machine | Staging | The bounds start from |
+|---|---|---|
+| The first chain, one run | 78 s | 641 and 690 MB |
+| The veto, on three cores: four of eight runs, all of which passed | 9 to 12 s | 576 to 677 MB |
+| The veto, on one core, three runs | 22 to 26 s | 575 to 644 MB |
+
+A planted bug that keeps each earlier cut fails both checks, with 1,665 and 1,630 MB.
+
+## A page that asked once
+
+`TestThePageTellsTheTruthAboutAnABCIApplication` once waited four minutes in vain, and the nodes' logs pushed its message out of the excerpt that we had. `digest` now prints those logs first.
+Its steps in a loop on four busy cores stuck once in 320 rounds, at a step that fits the time of the first failure. It took two faults.
+
+- **The test's proxy cut off a reply.** Go's HTTP/1 server closes a request's body when a large reply begins. If `ReverseProxy` has yet to read that body's end, it drops its connection to the node.
+  That hit 20 of 50,000 replies of 20 KB, and none once the proxy read each request whole first.
+- **The page asked once.** Without the schema it showed "no such key" in place of the tables' names, for good. Any refusal by a busy node, or a verification that took over 6 s, froze a view in the same way.
+  A view is now drawn again after such a failure, at doubling intervals. Repeating each request instead would have hidden the failure from the reader meanwhile.
+
+By reading we found two more races, neither of them seen: the test asked a node that might be behind the one that gave the receipt, and another expected amounts in words before the node had the schemas. Both now wait for that.
