@@ -244,3 +244,16 @@ It also read the product's changes, and found no way to lose data or give a wron
 | `BenchmarkCatchUp` | It has no deadline of its own. | That spanned however many rounds were asked for. The stage's timeout bounds it. |
 | The engine's arena | Tests set its listener under its lock. | The listeners, and when they are set, are the same. |
 | [Five mends of the audit](audits-after-be37683.md#two-whole-runs-on-an-overloaded-machine) | The reader made these. | Another model read them, and found no rule laxer and each lie the same or smaller. |
+
+## After 660c6f22
+
+A model that wrote none of them read every changed test up to 816de62f, and planted the bugs below. No test is deleted, no limit is raised, and no test that passed has gained a mark.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TestReadingASmallMegablockTakesLittleMemory` | One validator is away, and the traitor stages the megablock by its veto. | The cuts and both bounds are the same, and an earlier peak hides no growth. A node that keeps each leftover's whole cut failed both: 523 to 1,663 MB, and 1,631 against 589. **It no longer shows that a traitor without a veto can stage this,** and the replay has no live peer. |
+| `TestAFloodOfVotesIsCheckedAndKeptOnlyInPart` | Seven validators for four, and it looks once the engine rests. | The flood and the limits are the same. It fails if seven votes are kept, and if the flooder can fill the others' room. |
+| `TestReadsGoToANodeThatCanAnswer` | The first second's p99 is of three clients together. | The limit is the same, and each client must pass every other check. With twice the patience, the old and the new test each failed 12 runs of 12. With one and a half times, they failed 5 and 4. |
+| `TestThePageTellsTheTruthAboutAnABCIApplication` | It awaits the receipt's height, and its mock goes by the request, not by a count. | A page that takes a failed query for "no such key" still fails it. |
+| The other tests in a browser | Proxies read a request first, scripts have a deadline, and one test awaits the schemas. | No expected text has changed. No bug was planted. |
+| The harness, and the scenes of a relapse | A prefix in logs, and a counter that can be told a flaw. | No assertion has changed. |
