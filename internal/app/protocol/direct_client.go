@@ -35,7 +35,9 @@ type watchedConn interface {
 func newDirectPool(socket string, beside watchedConn) *directPool {
 	alive, end := context.WithCancel(context.Background())
 	go func() {
-		beside.WaitForStateChange(alive, connectivity.Connecting) // gRPC lets calls through before it reports that it is ready.
+		// gRPC lets calls through before it reports that it is ready, and reports a failed dial until then.
+		beside.WaitForStateChange(alive, connectivity.TransientFailure)
+		beside.WaitForStateChange(alive, connectivity.Connecting)
 		beside.WaitForStateChange(alive, connectivity.Ready)
 		end()
 	}()

@@ -101,17 +101,19 @@ func (c *scriptedConn) WaitForStateChange(_ context.Context, from connectivity.S
 }
 
 func TestAPoolOutlastsALateReportThatTheConnectionIsReady(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		next := make(chan connectivity.State)
-		pool := newDirectPool("", &scriptedConn{connectivity.Connecting, next})
-		for _, state := range []connectivity.State{connectivity.Ready, connectivity.Idle} {
-			if synctest.Wait(); pool.ended() {
-				t.Fatalf("it has ended before the state %v", state)
+	for _, before := range []connectivity.State{connectivity.Connecting, connectivity.TransientFailure} {
+		synctest.Test(t, func(t *testing.T) {
+			next := make(chan connectivity.State)
+			pool := newDirectPool("", &scriptedConn{before, next})
+			for _, state := range []connectivity.State{connectivity.Ready, connectivity.Idle} {
+				if synctest.Wait(); pool.ended() {
+					t.Fatalf("begun in the state %v, it has ended before %v", before, state)
+				}
+				next <- state
 			}
-			next <- state
-		}
-		<-pool.alive.Done()
-	})
+			<-pool.alive.Done()
+		})
+	}
 }
 
 func TestADirectReplyHasItsMethodsLimit(t *testing.T) {
