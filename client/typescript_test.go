@@ -114,6 +114,18 @@ func TestTypeScriptGetsPastBrokenHTTP(t *testing.T) {
 	}
 }
 
+// Node reports a connection's error only once its socket has closed, which is after its calls have failed.
+func TestTypeScriptOutlivesTheConnectionsThatItHasLeft(t *testing.T) {
+	t.Parallel()
+	overflowing := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	apitest.OverflowWindows(t, overflowing)
+	n := newNetwork(t, 1)
+	for _, calls := range []int{1, 20} { // it leaves by closing, and by calling again
+		ts.Concludes(t, "^"+strconv.Itoa(calls)+"$", n.Genesis, 0, ts.Question{"insist", "http://" + overflowing.Addr().String(), calls})
+	}
+	ts.Concludes(t, "^0$", n.Genesis, 0, ts.Question{"insist", n.Genesis.Validators[0].API, 20})
+}
+
 func TestALiarCannotFillTypeScriptsMemory(t *testing.T) {
 	t.Parallel()
 	const size = 1 << 20

@@ -3,6 +3,7 @@ import { empty, hex } from "../src/format/bytes.js";
 import { decodeReceipt } from "../src/format/results.js";
 import { expiryOf } from "../src/format/transaction.js";
 import { Address, Client, Forged, Key, leg, Malformed, parseGenesis } from "../src/index.js";
+import { Node } from "../src/net/node.js";
 import { type Request, Router } from "../src/net/router.js";
 import { Verifier, verifyReceipt } from "../src/verify/verifier.js";
 
@@ -22,6 +23,16 @@ async function grows(height: () => Promise<number>): Promise<boolean> {
   return false;
 }
 
+/** Calls a node again as soon as a call has failed, while its connection is still closing. Returns how many failed. */
+async function insist(url: string, calls: number): Promise<number> {
+  const node = new Node({ url }, {});
+  let failures = 0;
+  for (let i = 0; i < calls; i++) await node.api.getStatus({}).catch(() => failures++);
+  node.connection.close();
+  await new Promise((drained) => process.once("beforeExit", drained));
+  return failures;
+}
+
 function certify(links: string[], height: number, certificate: string) {
   const verifier = new Verifier(genesis, { read: (name) => files.get(name) ?? empty, write: (name, link) => void files.set(name, link) });
   links.forEach((link, i) => verifier.addLink(i, bytes(link)));
@@ -29,6 +40,7 @@ function certify(links: string[], height: number, certificate: string) {
 }
 
 const questions = (client: () => Client): Record<string, (...args: never[]) => unknown> => ({
+  insist,
   certificate: certify,
   nextRun: (link: string, height: number, certificate: string, later: number, fork: string) => (certify([link], height, certificate), certify([], later, fork)),
   evidence: (links: string[], receipt: string, certificate: string) => {

@@ -1,15 +1,16 @@
 // What differs between platforms, for Node.js: HTTP/2, and OpenSSL's much faster Ed25519.
-import { createNodeHttpClient, Http2SessionManager } from "@connectrpc/connect-node";
+import { createNodeHttpClient } from "@connectrpc/connect-node";
 import * as crypto from "node:crypto";
 import * as fs from "node:fs";
 import * as os from "node:os";
 import * as path from "node:path";
+import { Sessions } from "./sessions.js";
 import * as web from "./web.js";
 
 export function dial({ url, tls, http1 }: web.Dial): web.Connection {
   if (http1) return { http: createNodeHttpClient({ httpVersion: "1.1", nodeOptions: tls }), duplex: false, close() {} };
-  const sessions = new Http2SessionManager(url, { pingIntervalMs: 10_000 }, tls);
-  return { http: createNodeHttpClient({ httpVersion: "2", sessionProvider: () => sessions }), duplex: true, close: () => sessions.abort() };
+  const sessions = new Sessions(url, tls);
+  return { http: createNodeHttpClient({ httpVersion: "2", sessionProvider: () => sessions }), duplex: true, close: () => sessions.close() };
 }
 
 const jwk = (publicKey: Uint8Array) => ({ kty: "OKP", crv: "Ed25519", x: Buffer.from(publicKey).toString("base64url") });
