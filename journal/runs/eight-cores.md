@@ -153,3 +153,8 @@ No rule was broken, and every request was answered, with no refusal. The run too
 A transaction cost 33.8 µs in `peak`, of which the node took 22.2. The last of the 25 killed validators was ready after 23 s, so the void run's 76 s did not recur.
 In `peak`, the median entry validator's p99 was 605 and the worst one's 960. A read took 2.7 attempts, which we have not traced.
 The worst machines lost less time than in the third run, so not all of the gain is the build's.
+
+## The sixth question
+
+The bad day has no run on today's build. Its last one, on slow machines, had `slow_links` at 1,750 ms where an earlier build had 645. Is that a regression, and which limits are still missed?
+Seven validators on one machine pass every phase, so they cannot tell. The fifth cluster's size runs `bad-day.json` once, on b70e1037.
