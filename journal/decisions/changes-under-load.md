@@ -64,7 +64,8 @@ Seeds above a billion pass five amendments each: they add, reweigh and remove va
 They have a range of their own so that every other seed keeps its history, which we compared for the first 120.
 
 Seeds 1000000041 to 1000000240 made 1,000 amendments and 875 changes of roster. Three failed, by a fault of the test: a lemma took an unnamed application's root for zero. With that mended all passed.
-A seed costs about 7 s of CPU, so CI runs eight, and seven planted bugs. Two more were given up: reports weighed by the first roster were not caught within two minutes, and a roster that starts a height late made the run spin.
+A seed costs about 7 s of CPU, so CI runs eight, and seven planted bugs. Two more do not suit the seeds: reports weighed by the first roster were not caught within two minutes, and a roster that starts a height late made the run spin.
+Two scenes catch those in 0.1 s each. They play the four heights around a handover, with one quorum that counts only before it and one only from then on.
 
 Reading found that a snapshot took a record for a lie if it had an application that the node did not know yet. It now fetches those links first.
 
