@@ -158,3 +158,9 @@ The worst machines lost less time than in the third run, so not all of the gain 
 
 The bad day has no run on today's build. Its last one, on slow machines, had `slow_links` at 1,750 ms where an earlier build had 645. Is that a regression, and which limits are still missed?
 Seven validators on one machine pass every phase, so they cannot tell. The fifth cluster's size runs `bad-day.json` once, on b70e1037.
+
+## The sixth answer
+
+**It still fails.** One run, with a yardstick of 63 µs, for 169 core-hours. Up to the pause, the median machine lost 3 to 6% of its time, and the worst 44 to 61%.
+The p99 was 1,910 ms in `paused`, 815 in `power` and 860 in `rebooting`, against 800. It was 1,520 in `withhold`, against 1,500.
+`slow_links` took 1,165 against 1,000. That lies between the two earlier runs, so whether it has regressed stays open.
