@@ -168,3 +168,16 @@ These are all the runs, in order, each beside other tests. The two commits have 
 
 **The audit was at fault in the first.** It missed four lies about health, since its rule left the end of two stalls unjudged. In one, a killed validator had signed the next height and told nobody. In the other, the next height came 146 ms after the stall.
 7121319e judges a staged stall to its end, which only widens the rule, as another model confirmed. Judged again, the kept record has all four caught, and no new violation.
+
+## After later changes to the product
+
+The product changed again, so b70e1037 was built without cgo and audited twice in a row, detached and in a network namespace of its own. The audit is that of 7121319e. These are all the runs.
+
+| Commit | Last line |
+|---|---|
+| b70e1037 | `PASS broken=P9,P25 kept=91/94 accepted=P9,P25 faults=134 skipped=0 unstaged=0 violations=6 lies_caught=135/135 seconds=798` |
+| b70e1037 | `PASS broken=P9,P25 kept=91/94 accepted=P9,P25 faults=134 skipped=0 unstaged=0 violations=6 lies_caught=135/135 seconds=810` |
+
+- **22 of the 115 promises have no verdict.** 21 [stay unchecked](#what-stays-unchecked). P54 counts only if the surge has something refused as `BACKLOG`, which has not happened in the last six runs.
+- **In the first run the audit closed five streams of `far` after 40 s, while they still owed receipts.** That is a note, which breaks no promise, and earlier runs had it too.
+- **"Kept" holds only for the faults that are staged.** The [known issues](../../docs/known-issues.md) have exceptions to P32 (a liar's false alarm), P49 (slow commits), P74 (a removed member's follower) and P104 (starved machines), which the audit's list does not mention.
