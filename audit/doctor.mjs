@@ -135,7 +135,7 @@ const SPLIT = "market: a split, and then a dissent that meets a new release", LA
 const RETURNS_LIES = [ // what, the rule, the fault, the change, and the judge if it is not returns.mjs
   ["a height commits over a dissent", "dissent", "equal: wrong results on a third", (r) => r.call((e) => e.reply?.ready, (e) => (e.reply.disagreements = [{ kind: "KIND_DISSENT", height: "7" }]))],
   ["a hung application holds up all", "isolation", "equal: pause an application everywhere", (r) => { const x = r.event((x) => x.without); r.chain.decided = new Map([...r.chain.decided].map(([h, t]) => [h, t > x.from + 500 ? t + 4000 : t])); }],
-  ["a recent height is pruned after a crash", "reach", "equal: kill a third", (r) => r.call((e) => e.call === "Query" && e.reply && e.request.height, refuse("PRUNED"))],
+  ["a recent height is pruned after a crash", "reach", "equal: kill a third", (r) => r.call((e) => e.call === "Query" && e.reply && e.request.height && !r.calls.some((c) => c.t1 <= e.t1 && c.reply?.height - e.request.height > 60), refuse("PRUNED"))],
   ["two nodes have seen different votes of one key", "equivocation", "equal: kill half", (r) => r.call((e) => e.reply?.stall?.voters?.some((v) => v.prevote) && e.t1 < r.event((x) => x.must).t, (e) => (e.reply.stall.voters.find((v) => v.prevote).prevote.block = "00"))],
   ["nobody notices a twin", "equivocation", "equal: one validator twice", (r) => { r.events.push({ ...r.event((x) => x.twins), noticed: false }); r.calls = r.calls.filter((e) => !e.reply?.equivocations); }, check],
   ["a key is overwritten", "irreplaceable", "equal: none", (r) => r.events.push({ ...r.event((x) => x.keysOf), after: "another" })],

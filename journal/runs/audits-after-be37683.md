@@ -180,4 +180,28 @@ The product changed again, so b70e1037 was built without cgo and audited twice i
 
 - **22 of the 115 promises have no verdict.** 21 [stay unchecked](#what-stays-unchecked). P54 counts only if the surge has something refused as `BACKLOG`, which has not happened in the last six runs.
 - **In the first run the audit closed five streams of `far` after 40 s, while they still owed receipts.** That is a note, which breaks no promise, and earlier runs had it too.
-- **"Kept" holds only for the faults that are staged.** The [known issues](../../docs/known-issues.md) have exceptions to P32 (a liar's false alarm), P49 (slow commits), P74 (a removed member's follower) and P104 (starved machines), which the audit's list does not mention.
+- **"Kept" holds only for the faults that are staged.** The [known issues](../../docs/known-issues.md) have exceptions to P32 (a liar's false alarm), P49 (slow commits), P74 (a removed member's follower) and P104 (starved machines), which the audit's list did not mention then.
+
+## 526a1064, which has the product of b70e1037
+
+It was built and audited in the same way, twice in a row. Other tests ran meanwhile, with a load of about 70 on 32 cores. These are all the runs, and neither tried P54.
+
+| Commit | Last line |
+|---|---|
+| 526a1064 | `FAIL broken=P9,P25 kept=91/94 accepted=P9,P25 faults=134 skipped=0 unstaged=0 violations=5 lies_caught=134/135 seconds=833` |
+| 526a1064 | `PASS broken=P9,P25 kept=91/94 accepted=P9,P25 faults=134 skipped=0 unstaged=0 violations=6 lies_caught=135/135 seconds=776` |
+
+**The audit was at fault in the first: what it planted was no lie.** "A recent height is pruned after a crash" took the fault's last read of any named height. That was of height 1, with the chain at about 78, and P49 reaches only 60 back.
+Of that fault's 324 such reads, 17 were too old. With all of them turned into `PRUNED`, the rule caught exactly the other 307.
+The lie now takes the last read within 60 heights, and no rule has changed. Judged again, the record of `equal` has all its 64 lies caught, and no new violation. That is no second pass in a row.
+
+The first run also had two notes of streams that were open after 40 s.
+
+### The documents
+
+- **Exceptions.** By reading, the known issues contradict more promises than the four above. [The audit's list](../../audit/PROMISES.md#known-to-be-broken) now names 19 beside P9 and P25.
+- **Marked tests.** 32 of the 33 open bugs named tests, 42 in all. Each exists, is marked, and showed its bug in one run. The other was `overlap.json`.
+- **The README's** `dev` and seven commands did as it says, on a fresh clone.
+- **The handbook** was followed with four validators and an archive, as plain processes: founding, a token, a restored backup, a new disk, a lost memo beside an absent validator, half of the records lost, and a halt height. A second network added a validator and replaced keys.
+  Two sentences fell short. `status` prints only 12 digits of the genesis hash. And when two of four had started too early and moved `signer/` aside as told, the launch stood until they ran `recover-signer`. A lone validator also needed `--void-above 0`.
+  Not tried by hand: systemd, the packages, TLS, remote signers, full disks and `replay`.

@@ -257,3 +257,7 @@ A model that wrote none of them read every changed test up to 816de62f, and plan
 | `TestThePageTellsTheTruthAboutAnABCIApplication` | It awaits the receipt's height, and its mock goes by the request, not by a count. | A page that takes a failed query for "no such key" still fails it. |
 | The other tests in a browser | Proxies read a request first, scripts have a deadline, and one test awaits the schemas. | No expected text has changed. No bug was planted. |
 | The harness, and the scenes of a relapse | A prefix in logs, and a counter that can be told a flaw. | No assertion has changed. |
+
+## The audit's lie about a pruned height
+
+It is now planted only in a read of the last 60 heights, since [an older one may be pruned](audits-after-be37683.md#526a1064-which-has-the-product-of-b70e1037). The rule that must catch it is the same.
