@@ -44,3 +44,14 @@ Two failures of that run are not explained by a slow machine alone, and neither 
 
 - The landmark test also had a race, whose report was lost. Its failure message reads the chain's height without the lock, which would explain that.
 - `TestRestorePastABadPeer` read a batch from the log with an earlier `Until` than its height. The lanes and the fetcher both put that batch, and `Get` may return either copy. By reading, the copy that is kept longer stays findable.
+
+## Scheduling, once a run took 46 minutes
+
+The race stage took 1,630 s: a parallel part that history's tests (940 s) and `e2e` bounded, then the trials (300 s), then the floods (245 s). The same tests still run.
+
+- History's tests have a process each, three at a time on 32 cores.
+- The floods begin when the other packages have ended, beside the networks that are left.
+- The race detector's packages are compiled during the plain tests, at the lowest priority.
+- The simulation, which has that priority too, begins with the short tests.
+
+The trials stay alone, since they have twice failed in company. So do the `-long` tests, one of which sends 10,000 transactions a second.
