@@ -66,6 +66,8 @@ func TestADiskThatHistoryHasFilledIsMendedByALowerRetention(t *testing.T) {
 		c.Applications = map[string]config.Application{"counter": {Command: []string{Self(t)}}}
 	})
 	v.SmallDisk()
+	// The load is paced by the clock, so a busy disk under the signer must not slow the heights.
+	v.SmallDiskAt(v.SignerDir())
 	// History first outgrows the later retention. On a slow machine, most of the room would go to what Pebble only reserves.
 	Start(v)
 	large := SignedBy(Alice, client.Leg("counter", "nothing", format.Bytes(make([]byte, LargeBytes))))

@@ -1,6 +1,12 @@
 package api
 
-import "time"
+import (
+	"context"
+	"time"
+
+	"tidewater.example/megablock/internal/base/fair"
+	"tidewater.example/megablock/internal/base/must"
+)
 
 // The kinds of work.
 const (
@@ -24,4 +30,12 @@ func (s *Server) Overdraw(host string, k kind, while time.Duration) {
 func (s *Server) TakeLargeTurns() (release func(), ok bool) {
 	turns := s.connections.node.largeMegablocks
 	return func() { turns.Release(nodeLimits.largeMegablocks) }, turns.TryAcquire(nodeLimits.largeMegablocks)
+}
+
+// HoardReplies takes all the room for replies, until the context that it returns ends with its eviction.
+func (s *Server) HoardReplies(ctx context.Context) context.Context {
+	ctx, evict := context.WithCancel(ctx)
+	claim := must.Get(s.pools.unreadBytes.Take(ctx, fair.Holder{Host: "hoarder", Connection: 1}, maxUnreadBytes, evict))
+	context.AfterFunc(ctx, claim.Release)
+	return ctx
 }

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/protobuf/proto"
@@ -34,6 +35,8 @@ type miser struct {
 
 	// These count the frames that it has been sent.
 	headers, resets, pongs atomic.Int64
+	// dropped is set once the connection has ended, and the counts are final.
+	dropped atomic.Bool
 }
 
 func newMiser(t *testing.T, node *apitest.Node) *miser {
@@ -44,6 +47,7 @@ func newMiser(t *testing.T, node *apitest.Node) *miser {
 	_ = m.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
 	_ = m.WriteSettingsAck()
 	go func() {
+		defer m.dropped.Store(true)
 		for reader := http2.NewFramer(nil, conn); ; {
 			frame, err := reader.ReadFrame()
 			if err != nil {
@@ -91,10 +95,18 @@ func (m *miser) sync(t *testing.T) {
 
 // awaitAnswers waits until so many calls have been answered or reset. It gives up only
 // if the answers stop: under the race detector, a busy core takes a minute over them all.
-func (m *miser) awaitAnswers(t *testing.T, calls int64) {
+//
+// A starved node may take a second over a reset, and then drops the connection as if
+// its client read nothing. The caller must send the calls that were lost with it again.
+func (m *miser) awaitAnswers(t *testing.T, calls int64) (lost int64) {
+	answers := func() int64 { return m.headers.Load() + m.resets.Load() }
 	for n := range calls {
-		apitest.Await(t, "another call is answered", func() bool { return m.headers.Load()+m.resets.Load() > n })
+		apitest.Await(t, "another call is answered", func() bool { return answers() > n || m.dropped.Load() })
 	}
+	if answers() == 0 {
+		t.Fatal("the node dropped a connection without any answer")
+	}
+	return max(0, calls-answers())
 }
 
 // liveMiB returns the size of the heap without its garbage. The collector spares whatever
@@ -248,13 +260,15 @@ func TestMegablocksAreEncodedInTurn(t *testing.T) {
 	peak := peakMiB(func() {
 		// Most of a burst is refused after a second, and one alone encodes too little to pass the limit.
 		for range bursts {
-			m := newMiser(t, node)
-			for range calls {
-				m.call(apiv1connect.NodeServiceGetMegablockProcedure, "application/json", request)
+			for left := int64(calls); left > 0; {
+				m := newMiser(t, node)
+				for range left {
+					m.call(apiv1connect.NodeServiceGetMegablockProcedure, "application/json", request)
+				}
+				left = m.awaitAnswers(t, left)
+				// A stream that has timed out may still be encoding, and the next burst has a connection of its own.
+				apitest.Await(t, "the burst's turns have ended", func() bool { return encodingJSON() == 0 })
 			}
-			m.awaitAnswers(t, calls)
-			// A stream that has timed out may still be encoding, and the next burst has a connection of its own.
-			apitest.Await(t, "the burst's turns have ended", func() bool { return encodingJSON() == 0 })
 		}
 	})
 	if peak > 5*256/2 { // buffers are larger than their contents, and four are being filled
@@ -284,10 +298,32 @@ func TestRepliesCountWhileTheyGrow(t *testing.T) {
 			}
 		}
 		for _, m := range misers {
-			m.awaitAnswers(t, calls)
+			for lost := m.awaitAnswers(t, calls); lost > 0; lost = m.awaitAnswers(t, lost) {
+				m = newMiser(t, node)
+				for range lost {
+					m.call(apiv1connect.NodeServiceGetReceiptsProcedure, "application/proto", request)
+				}
+			}
 		}
 	})
 	if peak > 2*256 {
 		t.Errorf("the node took %d MiB, with room for 256 MiB of replies", peak)
+	}
+}
+
+// A slow node refuses most of a flood, and so stays small even if it counts nothing. This needs no speed.
+func TestAReplyCountsEvenIfItIsNeverWritten(t *testing.T) {
+	chain, node := start(t)
+	tx := chain.Sign(0, 5, sink)
+	chain.Offer(tx)
+	chain.Commit(apitest.Plan{})
+	hoard := node.Server.HoardReplies(t.Context())
+	ids := append(slices.Repeat([]string{tx.ID.String()}, 255), "malformed")
+	_, err := node.Service.GetReceipts(t.Context(), connect.NewRequest(&apiv1.GetReceiptsRequest{Ids: ids}))
+	if err == nil {
+		t.Fatal("a malformed ID was accepted")
+	}
+	if hoard.Err() == nil {
+		t.Errorf("the reply took no room before its call ended with: %v", err)
 	}
 }

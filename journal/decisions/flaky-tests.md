@@ -90,3 +90,14 @@ Its steps in a loop on four busy cores stuck once in 320 rounds, at a step that 
   A view is now drawn again after such a failure, at doubling intervals. Repeating each request instead would have hidden the failure from the reader meanwhile.
 
 By reading we found two more races, neither of them seen: the test asked a node that might be behind the one that gave the receipt, and another expected amounts in words before the node had the schemas. Both now wait for that.
+
+## A dropped connection, one sample, and a slow signer
+
+**`TestRepliesCountWhileTheyGrow`** failed 8 runs of 10 with four copies on one core. The node closes a connection whose reset has not gone out within a second, and a starved node misses that second by itself.
+The test then waited for answers on a dead connection. It now sends the lost calls again on a new one, and passed 20 of 20 in the same setting, without the race detector. `TestMegablocksAreEncodedInTurn` shares that wait.
+A planted node that counts no growing reply passed it too, three times on one core, since a slow node refuses most of a flood. `TestAReplyCountsEvenIfItIsNeverWritten` catches that node with one call.
+
+**`TestHoldingsOfFullLanesCostACutLittle`** timed one cut, perhaps amid a collection of its set-up's garbage. It now collects first, and takes the median of five pools: 13 to 14 ms of the 50 allowed. A core that is four times slower would still fail it.
+
+**`TestADiskThatHistoryHasFilledIsMendedByALowerRetention`** had its data in memory, but its signer's record on the machine's disk, which so set the pace of its heights. The record is now in memory too.
+With 2 s added to each sync of a record on the disk, the old test had not ended after 15 minutes, and the new one passed in 48 s.

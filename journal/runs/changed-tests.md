@@ -261,3 +261,13 @@ A model that wrote none of them read every changed test up to 816de62f, and plan
 ## The audit's lie about a pruned height
 
 It is now planted only in a read of the last 60 heights, since [an older one may be pruned](audits-after-be37683.md#526a1064-which-has-the-product-of-b70e1037). The rule that must catch it is the same.
+
+## Three tests that depended on the machine
+
+[The causes](../decisions/flaky-tests.md#a-dropped-connection-one-sample-and-a-slow-signer) were the tests' own.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TestRepliesCountWhileTheyGrow`, `TestMegablocksAreEncodedInTurn` | Calls that are lost with a dropped connection are sent again. | The floods and the limits are the same, and as many answers are demanded. A drop fails them only if it precedes every answer. |
+| `TestHoldingsOfFullLanesCostACutLittle` | The median of five first cuts, each after a collection. | The pool and the limit are the same. |
+| `TestADiskThatHistoryHasFilledIsMendedByALowerRetention` | The signer's record is in memory. | It was never on the disk that fills. No assertion has changed. |
