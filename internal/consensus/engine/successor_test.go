@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -99,6 +100,58 @@ func TestARolledBackValidatorHeedsAWitnessOfItsNextKey(t *testing.T) {
 		a.start(victim)
 		if !a.within(time.Second, func() bool { r := s.voter.signer.Record(); return r.Lost || r.Abstain >= keyChange }) {
 			t.Errorf("its record passes for whole, and ends with the %v", s.voter.signer.Record().Last())
+		}
+	})
+}
+
+// A validator has moved to a clean machine. Its old one and a laggard, both honest, are cut off just before the last height
+// of the old keys is decided. The victim goes on with the successor and a traitor, is wiped, and reaches all but the successor.
+func TestAKeyThatIsAboutToRetireDoesNotVouchForItsSuccessor(t *testing.T) {
+	const victim, moved, laggard, traitor = 0, 1, 2, 3
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		s, old := a.seats[victim], a.seats[moved]
+		a.announceKeys(moved)
+		clean := &seat{fs: vfs.NewCrashableMem(), chain: &fakeChain{self: moved}, book: old.book, keys: nextKeys}
+		a.announceKeys(moved) // so that each machine has a book of its own
+		moveTo := func(machine *seat) {
+			a.stop(moved)
+			a.mu.Lock()
+			a.seats[moved] = machine
+			a.mu.Unlock()
+			a.start(moved)
+		}
+		// Lest the old machine see its keys retire: this network checks none, and would let it pass for its successor.
+		var partitioned atomic.Bool
+		a.withhold = func(_, to int, said signer.Statement) bool {
+			return (to == laggard || partitioned.Load()) && said.Height == keyChange-1 && said.Step == signer.Precommit
+		}
+		a.start(victim, moved, laggard, traitor)
+		must.Get(old.Await(t.Context(), 5))
+		moveTo(clean)
+		must.Get(s.Await(t.Context(), keyChange-1))
+		a.stop(laggard)
+		if tip := a.seats[laggard].Newest(); tip != keyChange-2 {
+			t.Fatalf("the script has failed: the laggard is at height %d", tip)
+		}
+		must.Get(clean.Await(t.Context(), keyChange+12))
+		a.stop(victim, traitor, moved)
+		signed := s.Status().LastSigned
+		time.Sleep(time.Second)
+
+		partitioned.Store(true)
+		s.fs = vfs.NewMem()
+		moveTo(old)
+		a.traitor(traitor)
+		a.start(laggard, victim)
+		record := s.voter.signer.Record
+		if a.within(2*witnessPatience, func() bool { return record().Abstain > 0 || s.Status().Voting }) {
+			t.Fatalf("the key has signed at height %d, and may again above %d", signed, record().Abstain)
+		}
+		if !s.greeting.hasVouched(moved) || s.greeting.unsignedAt(moved, signed) {
+			t.Errorf("the old machine has not vouched, or its word shows that its successor has not signed at height %d", signed)
+		}
+		if moveTo(clean); !a.within(time.Minute, func() bool { return record().Abstain >= signed }) {
+			t.Errorf("once the successor has answered, it abstains through %d of %d, and says: %s", record().Abstain, signed, s.Status().Reason)
 		}
 	})
 }

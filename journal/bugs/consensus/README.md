@@ -23,6 +23,7 @@
 - [remote-signer-restarted](remote-signer-restarted.md): A remote signer that was restarted promptly was turned away as another signer
 - [remote-signer-rounds-ahead](remote-signer-rounds-ahead.md): A recovery opened in a round that its remote signer had passed
 - [restart-without-a-memo](restart-without-a-memo.md): Two ways in which a plain restart found no memo, and halted the chain
+- [retiring-key-vouches](retiring-key-vouches.md): A key in its last height vouched for its successor, and the chain forked
 - [rolled-back-disk](rolled-back-disk.md): A validator whose disk was rolled back signed twice before its witness had answered
 - [said-voting-and-cast-no-vote](said-voting-and-cast-no-vote.md): A validator said that it voted, and cast no vote for 15 s
 - [slow-return-in-late-rounds](slow-return-in-late-rounds.md): A validator that restarted at the first height, with an application away, held up a chain that needed it
