@@ -1,0 +1,58 @@
+# Why `overlap.json` fails: its quorum needs the slow links, and then every copy
+
+**How it showed.** Bystanders had a p99 of 10 to 12 s against 1.5 in [`overlap.json --rate 5000`](../../runs/every-workload.md), while `overlap-quorum.json` passed. No answer was wrong.
+
+**Found by.** Logging each build and decision, and taking the faults away one by one. An earlier entry had blamed [the work of large cuts](../../decisions/returning.md#the-wait-grew-with-the-cut), but it fails at 300 requests a second too.
+
+## Cause
+
+A quorum is 11 of 16. `overlap-quorum.json` always leaves 11 on good links. `overlap.json` pauses three and delays four by 200 ms, which leaves nine. For ten seconds it kills two of those.
+
+1. **Both votes cross a slow link.** A height then takes 0.5 s, and more with loss. A request waits for the next cut, and then for that height. A passed turn adds a slow trip, since the round still needs a quorum's nil votes. That alone misses the limit.
+2. **With eleven left, one stalled copy fails the round for all applications.** Its validator could vote on a quorum's reports, but only ten can report. The 132 copies begin 0.66 local stalls a second, and 0.12 shared ones come on top. A round now takes about a second, so about half meet a new stall.
+   The failed proposer loses its term, and over half of its successors are absent or slow. Such a height takes 2 to 6 s.
+3. **A cut after a failed round is small,** here about 5,000 transactions, while 20,000 have arrived. So a backlog grows until the rounds stop failing.
+
+The phase also begins with only eleven, since the two that `rising` killed are still starting. The last requests of `rising` wait for those heights, which is why that phase fails.
+
+These heights began as the two were killed, in the first row of the next table.
+
+| Height | s | Round | Transactions | Refused by, for a late result |
+|---|---|---|---|---|
+| 163 | 2.0 | 1 | 5,239 | One for `auction`, one for `loyalty` |
+| 164 | 2.5 | 2 | 5,223 | Ten for `escrow` |
+| 165 | 1.6 | 2 | 21,594 | Nobody: two turns were passed |
+| 166 | 2.7 | 2 | 5,191 | One for `notary`, one for `voting` |
+| 167 | 3.6 | 3 | 5,207 | One for `voting` |
+
+## Measurements
+
+Each row is one run of `526a1064` with added logging, on 16 validators with `--client shipped` and `--scratch` in memory. Those at 300 a second had `--accounts 20000` and eight cores, and the others 32.
+**The machine was never quiet:** its load was 20 to 125, these runs included. A p99 depends on a few heights, so only large differences count.
+
+| Rate | The phase `overlap` | Mean height, ms | p50 of all | Bystanders' p99 |
+|---|---|---|---|---|
+| 5,000 | As it is | 1,071 | 2,230 | **8,500** |
+| 5,000 | Only the pause and the delay, with no loss | 517 | 1,010 | **1,620** |
+| 300 | As it is | 789 | 1,520 | 4,520 |
+| 300 | Only the pause and the delay, with no loss | 566 | 1,120 | 1,740 |
+| 300 | Those, with the loss | 681 | 1,310 | 2,110 |
+| 300 | All but the stalls | 674 | 1,350 | 2,940 |
+| 300 | All but its kill; that of `rising` stays | 631 | 1,170 | 4,100 |
+| 300 | All but the pause | 364 | 800 | 1,800 |
+| 300 | All but the slow links | 232 | 458 | 1,640 |
+
+**Test.** `TestAStalledCopyDelaysNoBystanderWhileTheQuorumNeedsASlowLink` has four whole nodes in fake time, and one stall. The slowest bystander takes 2,580 ms. It takes 560 if nobody is down, and about 660 if no link is slow.
+Without the stall it took 1,580, which is too near the limit for a test. These nodes build nothing early.
+
+## No mend was found
+
+| Tried | In that test | Bystanders' p99 at 5,000 | Why it is no mend |
+|---|---|---|---|
+| [A voter awaits no reports that only absent validators could complete](overlap-absent.patch) | 2,260 | Not run | A copy that crashes on legs then fails a round at every height, and with that `TestOneFaultyCopyWithOneValidatorDownHoldsUpOnlyItsOwnWork`. |
+| [The cut stays whole if a late copy has failed the round](overlap-whole-cut.patch) | Not run | 9,800 | Three heights took 11.7 s. Two were decided in rounds 5 and 6, where cuts shrink anyway. |
+| Reports of over a third stand in for a late copy, in `Tally.Agreed` | 1,640 | 3,580 | It breaks the promise that a quorum has computed each result. It does confirm the second cause: no round failed while the two were killed. |
+
+Even with no failed round the workload is over its limit. To pass, it would also need passed turns that cost nothing on slow links.
+
+Not tried: a proposer could wait for a quorum's reports whenever no validator is to spare. A stall would then cost it a patience and two trips, and no round. But every height would cost two trips more while a third is down.
