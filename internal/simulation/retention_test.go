@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -137,9 +138,24 @@ func (l *life) checkPruning(before, now holding) {
 	}
 }
 
-// checkWants sees that nothing has ended a want: each height that the node is to keep is held whole, or is wanted.
-// A retention keeps at least the window, and a hole is left unfilled on purpose.
+// checkWants sees that nothing has ended a want. Others may run while the store works out its wants,
+// so if the layout has changed meanwhile, it is judged again by its own.
 func (l *life) checkWants() {
+	_, before := historyShape(l.store)
+	ended := l.endedWant()
+	if ended == "" {
+		return
+	}
+	if _, now := historyShape(l.store); now != before {
+		l.checkWants()
+		return
+	}
+	l.complain("lemma: %v %s", l.node, ended)
+}
+
+// endedWant names any heights that the node is to keep, and neither holds whole nor wants.
+// A retention keeps at least the window, and a hole is left unfilled on purpose.
+func (l *life) endedWant() string {
 	last, _ := l.store.Last()
 	keep := heights.Above(0, last)
 	if l.retention != (history.Retention{}) {
@@ -147,15 +163,16 @@ func (l *life) checkWants() {
 	}
 	wants, err := l.store.Wants()
 	if err != nil {
-		return // Its disk is failing, and the node will stop.
+		return "" // Its disk is failing, and the node will stop.
 	}
 	held := l.store.Held().Plus(l.store.Damaged())
 	if lost := keep.Minus(held).Minus(wants.Blocks); len(lost) > 0 && !wants.Tight {
-		l.complain("lemma: %v neither holds nor wants the heights %v", l.node, lost)
+		return fmt.Sprintf("neither holds nor wants the heights %v", lost)
 	}
 	if top := l.store.Oldest() - 1; top > l.store.Base() && !wants.Results.Has(top) {
-		l.complain("lemma: %v calls the results of height %d pruned, and does not want them", l.node, top)
+		return fmt.Sprintf("calls the results of height %d pruned, and does not want them", top)
 	}
+	return ""
 }
 
 // checkBackfill sees that the heights which a node has regained are whole, also after a power loss.

@@ -271,3 +271,10 @@ It is now planted only in a read of the last 60 heights, since [an older one may
 | `TestRepliesCountWhileTheyGrow`, `TestMegablocksAreEncodedInTurn` | Calls that are lost with a dropped connection are sent again. | The floods and the limits are the same, and as many answers are demanded. A drop fails them only if it precedes every answer. |
 | `TestHoldingsOfFullLanesCostACutLittle` | The median of five first cuts, each after a collection. | The pool and the limit are the same. |
 | `TestADiskThatHistoryHasFilledIsMendedByALowerRetention` | The signer's record is in memory. | It was never on the disk that fills. No assertion has changed. |
+
+## The lemma on wants
+
+The simulation's `checkWants` raised [a false alarm in seed 21019048](seeds-after-be37683.md#every-failure). If it would complain, and the layout has changed while it looked, it now looks again at once. It skips no look, and both conditions are the same.
+
+Its author ran the old and the new rule on the whole seeds from 21018001 to 21019600. All but that one of the 400 have the same history.
+With a store that wants no results, both fail the same 16 at the same instants. With one that wants no blocks, both fail the same 10 of 100.
