@@ -16,6 +16,8 @@ Main moved during the first sweep, so each 3,000 ran on the newest commit of the
 | 1 to 1500, and 1000000001 to 1000000008 | 811fe6b6, with the cures for those three | 1284 |
 | 1 to 6000, those eight, and the planted bugs | With the cure for 1284 too | None |
 | 20800001 to 20830000 | cb252faa | 20809652 |
+| 20900001 to 20912000 | b70e1037 | 20902816 |
+| 21000001 to 21030000 | 526a1064, whose product is that of b70e1037 | 21019048 |
 
 ## Every failure
 
@@ -36,3 +38,5 @@ The first four rows are from earlier sweeps. A change alters what a seed does, s
 | 20722996 | The product | [A replay fetched the same heights over and over](../bugs/history/heights-fetched-over-and-over.md) | Mended. It passes at 98bac95d with the cure. |
 | 1284 | The simulation | Two of its authors advanced their shared copy of the node's state at once, which panicked | Mended by a lock |
 | 20809652 | The simulation | It scales the serving rate but not certificates, so [a besieged peer's share was less than the idle chain made](../bugs/history/a-share-of-the-serving-rate-below-the-chain.md). It fails alike without the cures for 20719648 and 20722996. | Open. The product has that bound beside many small faulty validators, which is a known issue. |
+| 20902816 | The product | [A recovered validator had only odd turns](../bugs/consensus/recovered-with-only-odd-turns.md), and gave up the even ones before its own prevote counted | Open, and a known issue. It passes with the patch beside that entry. |
+| 21019048 | The simulation | A backfill added the heights 79 to 86 while `checkWants` was inside `Store.Wants`. So the lemma held the old layout's wants against the new layout, which lacked results of height 84. Asked again at that instant, the store wanted them. | The lemma [looks again](changed-tests.md#the-lemma-on-wants) if the layout has changed under it. The seed passes at 526a1064 so. |

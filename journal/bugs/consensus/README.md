@@ -16,6 +16,7 @@
 - [overlap](overlap.md): Why `overlap.json` fails: its quorum needs the slow links, and then every copy
 - [ran-alone](ran-alone.md): A validator that had once run alone could not join its network by the advice that it gave
 - [record-written-back](record-written-back.md): A backup that was written back in place passed for the signer's record
+- [recovered-with-only-odd-turns](recovered-with-only-odd-turns.md): A recovered validator with nearly all the power can fail round after round
 - [recovery-beside-a-bare-certificate](recovery-beside-a-bare-certificate.md): A recovery halts at a height of which a follower has only the certificate
 - [recovery-in-forgotten-rounds](recovery-in-forgotten-rounds.md): After a recovery, a local key signs again in rounds that every validator has forgotten
 - [recovery-past-a-follower](recovery-past-a-follower.md): A recovery of the signers went on from an older block, although a follower had the newest
