@@ -65,6 +65,14 @@ func TestTypeScriptPassesTheGoldenVectors(t *testing.T) {
 	node(t, "", "vectors.test.js")
 }
 
+func TestTypeScriptKeepsAndEndsItsConnections(t *testing.T) {
+	TakeSlot(t)
+	needTypeScript(t)
+	home := config.Home(t.TempDir())
+	WriteCertificate(t, home)
+	node(t, "", "sessions.test.js", home.Path("api.pem"), home.Path("api.key"))
+}
+
 func TestTypeScriptRefusesForgeries(t *testing.T) {
 	node(t, startForTypeScript(t), "forgeries.test.js")
 }

@@ -6,6 +6,7 @@ import type { TLS } from "./web.js";
 /** A connection that is in use gets a ping after this much silence. */
 const quietMs = 10_000;
 const pongMs = 15_000;
+const connectMs = quietMs + pongMs;
 const idleMs = 15 * 60_000;
 
 export class Sessions {
@@ -20,7 +21,8 @@ export class Sessions {
 
   async request(method: string, path: string, headers: http2.OutgoingHttpHeaders): Promise<http2.ClientHttp2Stream> {
     if (!this.#current?.usable) {
-      const session: Session = new Session(http2.connect(this.authority, this.tls).once("close", () => this.#open.delete(session)));
+      const session = new Session(this.authority, this.tls);
+      session.wire.once("close", () => this.#open.delete(session));
       this.#open.add((this.#current = session));
     }
     return await this.#current.request({ ...headers, ":method": method, ":path": path });
@@ -31,23 +33,28 @@ export class Sessions {
   }
 
   close(): void {
-    for (const { wire } of this.#open) wire.destroy(new Error("the client is closed"), http2.constants.NGHTTP2_CANCEL);
+    for (const session of this.#open) session.end("the client is closed");
   }
 }
 
 class Session {
+  readonly wire: http2.ClientHttp2Session;
+  readonly #socket = new AbortController();
   readonly #connected: Promise<unknown>;
   #streams = 0;
-  #heardAt = performance.now();
-  /** For the next ping, or for its answer. */
+  #heardAt = 0;
+  /** For the handshake, for the next ping, or for its answer. */
   #timer?: NodeJS.Timeout;
+  #idle?: NodeJS.Timeout;
 
-  constructor(readonly wire: http2.ClientHttp2Session) {
+  constructor(authority: string, tls?: TLS) {
+    const options = { ...tls, signal: this.#socket.signal };
+    const wire = (this.wire = http2.connect(authority, options, () => this.hear()));
     // This listener to errors stays for good. Once connected, each call learns of them through its stream.
     this.#connected = new Promise((resolve, reject) => wire.once("connect", resolve).on("error", reject));
-    wire.once("close", () => clearTimeout(this.#timer));
-    wire.on("goaway", () => this.#release());
-    wire.setTimeout(idleMs, () => wire.destroy());
+    this.#timer = this.#endAfter(connectMs, "the node does not connect");
+    wire.once("close", () => [this.#timer, this.#idle].forEach(clearTimeout));
+    wire.on("goaway", () => this.#streams === 0 && this.end("the node goes away"));
   }
 
   get usable(): boolean {
@@ -59,8 +66,12 @@ class Session {
     const stream = this.wire.request(headers);
     this.#streams++;
     this.wire.ref();
+    clearTimeout(this.#idle);
     this.#watch();
-    return stream.once("response", () => this.hear()).once("close", () => --this.#streams === 0 && this.wire.unref());
+    // Connect would wait for good on a stream that closes with neither a reply nor an error.
+    const unanswered = () => stream.rstCode || stream.emit("error", new Error("the node ended the call without a reply"));
+    stream.once("close", unanswered).once("response", () => stream.off("close", unanswered));
+    return stream.once("response", () => this.hear()).once("close", () => this.#release());
   }
 
   hear(): void {
@@ -70,15 +81,27 @@ class Session {
     if (this.#streams > 0) this.#watch();
   }
 
-  /** Node would wait for the other end to close first. */
-  #release(): void {
-    if (this.#streams === 0) this.wire.destroy();
+  end(reason: string): void {
+    this.wire.destroy(new Error(reason), http2.constants.NGHTTP2_CANCEL);
+    this.#socket.abort(); // after a GOAWAY, Node would wait for the other end to close first
   }
 
+  #endAfter(ms: number, reason: string): NodeJS.Timeout {
+    return setTimeout(() => this.end(reason), ms).unref();
+  }
+
+  #release(): void {
+    if (--this.#streams > 0) return;
+    if (!this.usable) return this.end("the node goes away");
+    this.wire.unref();
+    this.#idle = this.#endAfter(idleMs, "the connection is idle");
+  }
+
+  /** Node sends no ping after a GOAWAY, so from then on silence alone ends the calls. */
   #watch(): void {
     this.#timer ??= setTimeout(() => {
       if (this.wire.destroyed) return; // a ping would throw
-      this.#timer = setTimeout(() => this.wire.destroy(new Error("the node answers no ping"), http2.constants.NGHTTP2_CANCEL), pongMs).unref();
+      this.#timer = this.#endAfter(pongMs, "the node answers no ping");
       this.wire.ping((error) => error ?? this.hear());
     }, Math.max(0, this.#heardAt + quietMs - performance.now())).unref();
   }
