@@ -483,3 +483,29 @@ func TestNoPeerWaitsForWhatOthersHaveCostTheServer(t *testing.T) {
 		}
 	})
 }
+
+// An old batch is written again, so that it lasts. A proposer can name all of history.
+func TestAnOldBatchThatIsWrittenAgainCountsAgainstItsProposer(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		chain, cut := s.withheld(3, 1)
+		must.Do(s.log.Put(batchlog.Entry{Digest: chain[0].Digest, Bytes: chain[0].Bytes, Until: 1}))
+		if _, asked := s.vote(t, cut, budget); len(asked) > 0 || s.WrittenFor(proposer) != len(chain[0].Bytes) {
+			t.Errorf("it asked %v, and counts %d bytes", asked, s.WrittenFor(proposer))
+		}
+	})
+}
+
+// Batches are not signed, so a proposer can name any in any lane.
+func TestInventedBatchesCannotTurnHandOffsAwayFromHonestValidators(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*fetchTimeout)
+		defer cancel()
+		_, _ = s.Batches(ctx, format.Cut{{Lane: 2, Tip: format.Hash{2}, Count: 1}, {Lane: 3, Tip: format.Hash{3}, Count: 1}}, proposer)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		turn := proposer
+		if takers := []int{s.nextTaker(&turn), s.nextTaker(&turn)}; !slices.Equal(takers, []int{2, 3}) {
+			t.Errorf("it hands off to %v", takers)
+		}
+	})
+}

@@ -246,3 +246,34 @@ func TestHoldingsGoOnlyToComingProposersAndShareTheBatchesPackets(t *testing.T) 
 		}
 	})
 }
+
+func TestAProposerCountsItselfAmongTheHolders(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		c, b := newCircle(4), newChain(3, 1, newTxsFor(s.genesisHash, 1))[0]
+		c.give(four, b)
+		s.receiveBatch(3, b.Bytes)
+		s.tell(TopicHoldings, 0)
+		for _, teller := range []mesh.Peer{1, 2} {
+			s.receiveHoldings(teller, c.pools[teller].holdings(0, c.now).encode())
+		}
+		time.Sleep(judgePeriod)
+		s.Cut(0, 0, nil)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if !s.pool.all[b.Digest].cleared {
+			t.Error("three of four hold it, and it is not cleared")
+		}
+	})
+}
+
+// Their owner is about to drop them.
+func TestExpiredBatchesAtTheFrontOfALaneAreNotCleared(t *testing.T) {
+	c, chain := newCircle(4), newChain(1, 3, newTxs(1))
+	p := c.pools[0]
+	p.height, p.limits.windowWeight = 1, 0
+	c.give(four, chain...)
+	p.all[chain[0].Digest].expiry, p.all[chain[2].Digest].expiry = 1, 1
+	if cut := c.cuts(0, four...); len(cut) != 2 || slices.Contains(cut, chain[0]) {
+		t.Errorf("it cuts %d batches, or the first", len(cut))
+	}
+}

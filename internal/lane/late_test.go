@@ -136,3 +136,48 @@ func TestALateReplyBringsNoEmptyBatchIntoThePool(t *testing.T) {
 		}
 	})
 }
+
+// A faulty proposer names the batch first, and does not serve it.
+func TestOneProposerCannotKeepAnothersBatchFromBeingFetched(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		s.manners[2] = silent
+		_, cut := s.withheld(3, 1)
+		go func() { _, _ = s.Batches(t.Context(), format.Cut{cut[0], {Lane: 3, Tip: format.Hash{1}, Count: 1}}, 2) }()
+		time.Sleep(time.Millisecond)
+		if took, asked := s.vote(t, cut, time.Minute); took > maxGrace+roundTrip {
+			t.Errorf("it took %v, and asked %v", took, asked)
+		}
+	})
+}
+
+func TestAWaveThatAsksNobodyKeepsNoOtherFetchFromAsking(t *testing.T) {
+	onStage(t, 2, func(t *testing.T, s *stage) {
+		from := source{holder: proposer}
+		first, second := s.newFetcher(t.Context(), from), s.newFetcher(t.Context(), from)
+		first.send(t.Context(), proposer, []want{{digest: format.Hash{1}, count: 1}})
+		wants := []want{{digest: format.Hash{2}, count: 1}}
+		first.wave(t.Context(), wants)
+		if synctest.Wait(); len(s.takeAsked()) != 1 {
+			t.Fatal("the wave has asked a peer that owes it a reply")
+		}
+		second.wave(t.Context(), wants)
+		if synctest.Wait(); len(s.takeAsked()) != 1 {
+			t.Error("the proposer is not asked, or not once")
+		}
+	})
+}
+
+func TestABatchThatIsOnlyInTheCacheIsLoggedBeforeAVote(t *testing.T) {
+	onStage(t, 2, func(t *testing.T, s *stage) {
+		s.manners[proposer] = distant
+		chain, cut := s.withheld(1, 1)
+		s.try(t, cut, source{holder: proposer})
+		time.Sleep(2 * time.Second)
+		if _, asked := s.vote(t, cut, budget); len(asked) > 0 {
+			t.Fatal("the late reply was not kept")
+		}
+		if _, err := s.log.Get(chain[0].Digest); err != nil || s.WrittenFor(proposer) != len(chain[0].Bytes) {
+			t.Errorf("the log gives %v, and %d bytes are counted", err, s.WrittenFor(proposer))
+		}
+	})
+}

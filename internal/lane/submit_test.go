@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/mesh/meshtest"
 )
 
 func newBundle(genesis format.Hash, expiry format.Height) *format.Tx {
@@ -105,5 +106,18 @@ func TestADroppedHandOffReturnsOnceALaterBatchIsOrdered(t *testing.T) {
 	in.takeBack(in.limits.patience, time.Time{}, shown)
 	if len(in.bound) != len(txs) || in.handedWeight != 0 || len(in.handOffs) > 0 {
 		t.Errorf("after the patience %d wait, and %d hand-offs of weight %d are open", len(in.bound), len(in.handOffs), in.handedWeight)
+	}
+}
+
+func TestAFollowerAdmitsNothingWithoutAValidator(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, 1, 0)
+	follower, admitted := n.nodes[1], newBundle(n.genesisHash, 9)
+	meshtest.Await(n, "a validator to admit it", func() bool { return follower.Submit(t.Context(), []*format.Tx{admitted})[0] == nil })
+	n.Stop(0)
+	for name, tx := range map[string]*format.Tx{"a new bundle": newBundle(n.genesisHash, 9), "one that it has passed on": admitted} {
+		if err := follower.Submit(t.Context(), []*format.Tx{tx})[0]; !errors.Is(err, ErrUnreachable) || follower.Holds(tx.ID) {
+			t.Errorf("%s gets %v, and is held: %t", name, err, follower.Holds(tx.ID))
+		}
 	}
 }

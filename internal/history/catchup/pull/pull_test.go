@@ -120,6 +120,34 @@ func TestACopyGoesToAPeerThatIsKnownToAnswer(t *testing.T) {
 	}
 }
 
+func TestAPieceThatHasFailedGoesToAPeerThatIsKnownToAnswer(t *testing.T) {
+	r := newRig(100)
+	r.want(Piece{})
+	first := r.after(0)[0]
+	r.serve(50, 100)
+	r.Done(r.now, first, Failed, 0)
+	if calls := r.after(0); len(calls) != 1 || calls[0].Peer != 50 {
+		t.Errorf("the calls are %v", calls)
+	}
+}
+
+// Peer 0 is blamed for a stall, and the others' last replies were late.
+func TestAPeerThatHasStalledIsNotAskedBeforeThoseThatWereOnlyLate(t *testing.T) {
+	r := newRig(3)
+	r.serve(0, 100)
+	for peer := 1; peer < len(r.reach); peer++ {
+		r.want(Piece{})
+		calls, _ := r.Step(r.now, r.reach[peer:peer+1])
+		r.now = r.now.Add(2 * prompt)
+		r.Done(r.now, calls[0], Served, 100)
+	}
+	r.reach[0].Distrusted = true
+	r.want(Piece{})
+	if calls := r.after(0); len(calls) != 1 || calls[0].Peer == 0 {
+		t.Errorf("the calls are %v", calls)
+	}
+}
+
 func TestALonePieceAndItsCopyGoToPeersThatHaveAnsweredElsewhere(t *testing.T) {
 	r := newRig(6)
 	r.reach[3].Answers, r.reach[5].Answers = true, true
