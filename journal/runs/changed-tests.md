@@ -278,3 +278,8 @@ The simulation's `checkWants` raised [a false alarm in seed 21019048](seeds-afte
 
 Its author ran the old and the new rule on the whole seeds from 21018001 to 21019600. All but that one of the 400 have the same history.
 With a store that wants no results, both fail the same 16 at the same instants. With one that wants no blocks, both fail the same 10 of 100.
+
+## Answers that name no keys
+
+`TestAnAbstentionKeepsTheCertificateThatItRestsOn` puts three answers into the greeting by hand. Since c0da1efb an answer counts only with its keys, so the script failed in 200 runs of 200.
+It now calls `identify` first, as the engine does. Its limit and its assertion are the same.
