@@ -67,3 +67,6 @@ height before it had heard everyone, and not after.
 
 The first model of recovery could not have found 5, because it had no step for learning a certificate.
 A model is as good as its last comparison with the code, and [spec/README.md](../../spec/README.md) lists what to compare.
+
+A change of keys in `handover` takes 1.5 million states and 4 s. Writing it showed two more faults, since the code counted slots where the argument needs machines:
+[a retiring key vouched for its successor](../bugs/consensus/retiring-key-vouches.md), and [the reverse](../bugs/consensus/next-key-vouches.md).

@@ -13,6 +13,7 @@
 - [lock-without-its-polka](lock-without-its-polka.md): A damaged justification left a lock that nothing could release
 - [many-validators](many-validators.md): With 313 validators or more, every proposer panicked
 - [minority-does-not-stop-a-height](minority-does-not-stop-a-height.md): A height commits although an honest minority has another result
+- [next-key-vouches](next-key-vouches.md): A key that was yet to start vouched for the one in force
 - [overlap](overlap.md): Why `overlap.json` fails: its quorum needs the slow links, and then every copy
 - [ran-alone](ran-alone.md): A validator that had once run alone could not join its network by the advice that it gave
 - [record-written-back](record-written-back.md): A backup that was written back in place passed for the signer's record

@@ -1,0 +1,104 @@
+package engine
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/signer"
+)
+
+// announceMove announces new keys for a slot, and returns the clean machine that has them.
+func (a *arena) announceMove(slot int) *seat {
+	a.announceKeys(slot)
+	old := a.seats[slot]
+	clean := &seat{fs: old.fs.CrashClone(vfs.CrashCloneCfg{}), chain: &fakeChain{self: slot}, book: old.book, keys: nextKeys}
+	check(a.t, NoteUnused(clean.memo()))
+	a.announceKeys(slot) // so that each machine has a book of its own
+	return clean
+}
+
+// moveTo has a slot's address lead to another machine.
+func (a *arena) moveTo(slot int, machine *seat) {
+	a.stop(slot)
+	a.mu.Lock()
+	a.seats[slot] = machine
+	a.mu.Unlock()
+	a.start(slot)
+}
+
+// The victim signs with the old machine and a traitor, and is wiped. By then the validator's address
+// leads to its clean machine, whose keys the mesh admits from their announcement.
+func TestAKeyThatIsYetToStartDoesNotVouchForTheOneInForce(t *testing.T) {
+	bug := knownbug.Expect(t, "a clean machine at a validator's address vouches for the old machine, which still signs")
+	const victim, moved, laggard, traitor = 0, 1, 2, 3
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		s, old, clean := a.seats[victim], a.seats[moved], a.announceMove(moved)
+		a.start(victim, moved, laggard, traitor)
+		must.Get(a.seats[laggard].Await(t.Context(), 5))
+		a.stop(laggard)
+		must.Get(old.Await(t.Context(), 30))
+		a.stop(victim, moved, traitor)
+		signed := s.Status().LastSigned
+		time.Sleep(time.Second)
+
+		s.fs = vfs.NewMem()
+		a.moveTo(moved, clean)
+		a.traitor(traitor)
+		a.start(laggard, victim)
+		record := s.voter.signer.Record
+		if a.within(2*witnessPatience, func() bool { return record().Abstain > 0 || s.Status().Voting }) {
+			bug.Errorf("the key has signed at height %d, and may again above %d", signed, record().Abstain)
+			return
+		}
+		if a.moveTo(moved, old); !a.within(time.Minute, func() bool { return record().Abstain >= signed }) {
+			t.Errorf("once the old machine has answered, it abstains through %d of %d, and says: %s", record().Abstain, signed, s.Status().Reason)
+		}
+	})
+}
+
+// The old machine and a laggard are cut off as the last height of the old keys is decided. The victim goes on with
+// the successor and a traitor, is rolled back to that height, and reaches all but the successor.
+func TestAKeyThatIsAboutToRetireIsNoWitnessForItsSuccessor(t *testing.T) {
+	bug := knownbug.Expect(t, "a rolled-back validator takes an old machine's answer for that of its successor, the only honest witness")
+	const victim, moved, laggard, traitor = 0, 1, 2, 3
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		s, old, clean := a.seats[victim], a.seats[moved], a.announceMove(moved)
+		var image atomic.Pointer[vfs.MemFS]
+		var healed atomic.Bool
+		a.withhold = func(from, to int, said signer.Statement) bool {
+			last := said.Height == keyChange-1 && said.Step == signer.Precommit && !healed.Load()
+			if last && from == victim && image.Load() == nil {
+				image.Store(s.fs.CrashClone(vfs.CrashCloneCfg{}))
+			}
+			return last && (to == moved || to == laggard)
+		}
+		for _, other := range a.seats[1:] {
+			other.chain.work = 5 * a.delay // so that the victim precommits first
+		}
+		a.start(victim, moved, laggard, traitor)
+		must.Get(s.Await(t.Context(), keyChange-1))
+		a.stop(moved, laggard)
+		if tip := max(old.Newest(), a.seats[laggard].Newest()); tip != keyChange-2 {
+			t.Fatalf("the script has failed: those who are cut off are at height %d", tip)
+		}
+		a.moveTo(moved, clean)
+		must.Get(clean.Await(t.Context(), keyChange+12))
+		a.stop(victim, moved, traitor)
+		signed := s.Status().LastSigned
+		time.Sleep(time.Second)
+
+		healed.Store(true)
+		s.fs = image.Load()
+		a.moveTo(moved, old)
+		a.traitor(traitor)
+		a.start(laggard, victim)
+		if a.within(2*witnessPatience, func() bool { return s.Status().LastSigned >= keyChange }) {
+			bug.Errorf("the key has signed up to height %d, and now again at %d", signed, s.Status().LastSigned)
+		}
+	})
+}
