@@ -30,7 +30,7 @@ In the last row, a small validator that returned after a minute ended both heigh
 
 **A wrong guess.** The first two rules seemed to explain it all. But with signatures that took no time, a power of 997 decided by round 16: the prevote then races the timeout, and at times wins.
 
-**It is not mended,** because it was found after the release's last change.
+**It is not mended,** because the release was by then closed to all but mends of safety.
 
 | Option | Verdict |
 |---|---|
@@ -38,6 +38,7 @@ In the last row, a small validator that returned after a minute ended both heigh
 | Begin each line that is drawn anew at its head | Not built. Two releases would disagree on who proposes. |
 | Make the opening no vote, which frees the odd rounds | Not built. It needs a second kind of statement. |
 
-With the patch, the seed has the same history until round 8, decides there, and passes.
+With the patch, the seed has the same history until round 8, decides there, and passes. So do the seeds 1 to 1000 at a957a215, and the engine's tests, but for one that failed there without it too, and passes with it at 364972c2.
+The planted bugs, the tests with real processes and the workloads have not been run with it.
 
 **The test.** `TestARecoveredValidatorThatIsAQuorumSoonDecidesAlone` is marked for the last row. Its controls are an even p, and the remedy.
