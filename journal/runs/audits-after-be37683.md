@@ -205,3 +205,22 @@ The first run also had two notes of streams that were open after 40 s.
 - **The handbook** was followed with four validators and an archive, as plain processes: founding, a token, a restored backup, a new disk, a lost memo beside an absent validator, half of the records lost, and a halt height. A second network added a validator and replaced keys.
   Two sentences fell short. `status` prints only 12 digits of the genesis hash. And when two of four had started too early and moved `signer/` aside as told, the launch stood until they ran `recover-signer`. A lone validator also needed `--void-above 0`.
   Not tried by hand: systemd, the packages, TLS, remote signers, full disks and `replay`.
+
+## c0da1efb, after the mend of a fork
+
+[That mend](../bugs/consensus/retiring-key-vouches.md) changed the engine, so the audit of b2f07551 ran twice in a row, detached and in a network namespace of its own. The build was a plain `go build`, with cgo left on.
+Other tests ran meanwhile: the load on 32 cores was 45 at first, 25 between the runs, and 136 at the end. These are all the runs, and neither tried P54.
+
+| Commit | Last line |
+|---|---|
+| c0da1efb | `PASS broken=P9,P25 kept=91/94 accepted=P9,P25 faults=134 skipped=0 unstaged=0 violations=6 lies_caught=135/135 seconds=814` |
+| c0da1efb | `PASS broken=P9,P25 kept=91/94 accepted=P9,P25 faults=134 skipped=0 unstaged=0 violations=6 lies_caught=135/135 seconds=803` |
+
+- **The runs do not test the mend.** The audit changes no validator's keys (P112), and it passed three times on the product that had the fork.
+  c0da1efb also has that bug's mirror, in which a key vouches before it starts, and the audit passed all the same.
+- **Ten streams were open after 40 s,** which is a note. The first run's seven were a follower's. They owed only transactions that never settled, and whose expiry the chain had not reached.
+  The second's three owed receipts of height 649, under round trips of 3.2 s. A run that passes keeps no record, so we did not check that this height came later.
+- **The documents promised more than the new [limit on old keys](../../docs/known-issues.md#limits) allows.** Three promises on recovery, the security assumptions, the council's guide and the checklist for `recover-signer` now name it.
+  The audit's list does so for P17 to P19, P46, P62 to P64 and P112.
+- **That limit first spoke only of a node that starts.** By reading, a running node's lease also counts by the newest roster that it knows.
+  So an old machine and one liar of four can keep a laggard current while it is cut off from the rest. We did not stage that.
