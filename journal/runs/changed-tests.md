@@ -161,6 +161,7 @@ No workload of be37683 has changed, and no test that passed has gained a known-b
 ### The deleted tests, one by one
 
 Of be37683's tests, 64 names are gone. The tables above have 17. These are the other 47, each read in full. The lanes have no topic for a poll, a complaint or a prefetch any more.
+[A later reading](#the-64-deleted-tests-read-again) found ten behaviours that had outlived their tests.
 
 | Deleted | What holds its demand now |
 |---|---|
@@ -283,3 +284,64 @@ With a store that wants no results, both fail the same 16 at the same instants. 
 
 `TestAnAbstentionKeepsTheCertificateThatItRestsOn` puts three answers into the greeting by hand. Since c0da1efb an answer counts only with its keys, so the script failed in 200 runs of 200.
 It now calls `identify` first, as the engine does. Its limit and its assertion are the same.
+
+## The 64 deleted tests, read again
+
+We listed the tests, fuzzers, benchmarks and examples of be37683 (1,858) and of 526a1064 (2,359). The same 64 names are gone. A model that deleted none of them read each, its successor, and today's code.
+
+### Restored
+
+The earlier readings went by the mechanism in a test's name. But these behaviours outlived theirs. We planted one bug for each row, and the restored test catches it.
+**The older tests of the same package passed with nine of the ten.** Other packages and the simulation were not tried. The product passes all ten.
+
+| Deleted | Restored as | The planted bug |
+|---|---|---|
+| `TestOnePollerCannotKeepAnothersBatchFromBeingPrefetched`, `TestPollsCannotKeepAVoterFromFetching`, `TestAPrefetchThatAsksNoHelpfulPeerPutsOffNoOther` | `TestOneProposerCannotKeepAnothersBatchFromBeingFetched`, without whole nodes | A fetch yields to another proposer's claim. |
+| `TestAWaveThatAsksNobodyKeepsNoOtherPrefetchFromAsking` | `TestAWaveThatAsksNobodyKeepsNoOtherFetchFromAsking` | The wave keeps its claim. |
+| `TestPollsCannotTurnHandOffsAwayFromHonestValidators` | `TestInventedBatchesCannotTurnHandOffsAwayFromHonestValidators` | A peer that has nothing is blamed. |
+| `TestAPollHasABatchVerifiedThatIsOnlyInTheCache` | `TestABatchThatIsOnlyInTheCacheIsLoggedBeforeAVote` | Its proposer is not charged. |
+| `TestPollsOfOldBatchesCannotFillTheDiskWhileTheChainStandsStill` | `TestAnOldBatchThatIsWrittenAgainCountsAgainstItsProposer` | Only a first write is counted. |
+| `TestExpiredBatchesAtTheFrontOfALaneAreNotPolled` | `TestExpiredBatchesAtTheFrontOfALaneAreNotCleared` | They are cleared. |
+| `TestAProposerCountsItselfAmongTheVoters` | `TestAProposerCountsItselfAmongTheHolders` | It drops its own holdings. Older tests caught this one. |
+| `TestAFollowerRemembersABundleUntilItIsOrderedOrExpires` | `TestAFollowerAdmitsNothingWithoutAValidator`, which is the part that needs no memory | A failed call counts as admission. |
+| `TestARequestThatHasFailedGoesToAPeerThatIsKnownToAnswer` | `TestAPieceThatHasFailedGoesToAPeerThatIsKnownToAnswer`. The supposed successor has a copy, and no failure. | After a failure any peer will do. |
+| `TestAPeerThatWasOverdueIsNotAskedBeforeThoseThatWereOnlyTardy` | `TestAPeerThatHasStalledIsNotAskedBeforeThoseThatWereOnlyLate` | The scheduler ignores blame. |
+
+### With a successor
+
+| Deleted | Successor | Verdict |
+|---|---|---|
+| `TestTheDocumentsLinkOnlyToFilesThatExist` | `TestTheDocumentsLinkOnlyToFilesAndHeadingsThatExist` | Stricter. |
+| `TestDependOnTheSources` | The harness's `dependOnSources` | It asserted nothing, and only served Go's cache of results. |
+| `TestAttackOnPatience` | `TestManyDraggersCannotKeepANodeBehind`, `TestHeightsOfMixedSizesAreNotFetchedTwiceOverAThinLink` | All ten scenes. The draggers know less. |
+| `TestAStripeDoesNotQueueBehindAFirstPage` | `TestAStripeDoesNotQueueBehindAPage` | As strict. |
+| `TestAnIdlePeerIsAskedForANewHeightBeforeACopy` | `TestAPeerIsAskedForANewPieceBeforeACopyUntilItHasOvertakenTheHolder` | The new rule, from both sides. |
+| `TestAMendAwaitsAKeeperThatFailsForLong` | `TestADamagedHeightReadsAgainSoonAfterItsKeeperHeals` | It was marked. History now heals, but applications do not wait. |
+| `TestAnArchiveAwaitsAKeeperThatFailsForLong` | `TestNoValidatorPrunesWhatAListedArchiveLacks`, `TestANewArchiveGetsEveryReceiptFromAKeeperThatReturnsAfterHours` | It was marked. A new archive gets the receipts, and not the states. |
+| `TestNoLiarHoldsAnArchiveForGood` | `TestLiarsThatTakeTurnsHoldAnArchiveNoLongerThanOne`, `TestALiarThatDeclinesWhatItListsHoldsNoArchiveForGood` | All three liars, with one hour for two. |
+| `TestAPeerThatClaimsEveryHeightNeitherHidesAKeeperNorHoldsUpAnArchive`, `TestAPeerThatNeverEndsItsReplyHoldsABackfillOnlyForAWhile` | `TestAPeerThatClaimsEveryHeightHidesNoKeeperAndIsNamed`, `TestABackfillNamesAPeerThatNeverEndsItsReply` | **Looser by design:** the backfill names the liar, and does not end. |
+| `TestWithheldBatchesAreFetchedBetweenRounds`, `TestWithheldLaneIsFetchedInOneRoundAndThenBetweenRounds` | `TestWithheldBatchesCostNoRoundAndAHeightOneRoundTripAtMost`, `TestWithheldLaneIsFetchedInOneRoundAndThenLeftOut` | **Looser by design:** every height may wait for a fetch. |
+| `TestComplainersTogetherFetchLessThanAWindowOfALane` | `TestOnlyAWindowOfALaneIsTakenOnTrust` | **Looser by design:** each voter may fetch a window. |
+| `TestReportsOnFullLanesCostACutLittle` | `TestHoldingsOfFullLanesCostACutLittle` | The same limit. |
+| `TestAComplaintWeighsAsMuchAsItsPower` | `TestHoldingsAreWeighedByPower` | As strict. |
+| `TestABatchIsClearedByAQuorumAndItsComplainersOrTheirDeadline`, `TestAPollDoesNotWaitForAComplainerThatIsNotNeeded`, `TestAPollDoesNotWaitForADeafComplainer`, `TestALaneIsInDoubtOnlyIfTheOtherVotersAreNoQuorum` | `TestABatchThatIsKeptFromAQuorumIsNotCut`, `TestASlowValidatorMakesNoLaneTardy` | A quorum clears a batch, and nobody else is awaited. |
+| `TestLiarsDelayAnHonestLaneByTwoRoundTripsAtMost`, `TestProposerCannotPutMostLanesInDoubtAtOnce`, `TestAValidatorThatIsCaughtPutsNoLaneInDoubt`, `TestComplainersThatAnswerNoPollDoNotShrinkTheWindow` | `TestLiarsNeitherSlanderNorClear` | Stricter: it allows no delay. |
+| `TestAComplaintJustBeforeACutCannotKeepOutAnOldBatch` | `TestNoHoldingsKeepABatchOutForGood` | The same demand of the new rule. |
+| `TestNothingIsPolledUnlessItIsDoubtedOrOverdue` | `TestHoldingsGoOnlyToComingProposersAndShareTheBatchesPackets` | A calm now costs bytes, but no packet. |
+| `TestABurstOfPollsHoldsUpNeitherAVoteNorTheLanes` | `TestAnotherProposersNoticeDoesNotHoldUpAVote` | For the vote. The earlier table named an unrelated test. |
+| `TestARoundsFetchDoesNotWaitForWhatPollsHaveCost` | `TestNoPeerWaitsForWhatOthersHaveCostTheServer` | For the one server that is left. |
+| `TestPollsCannotFillTheDiskWhileTheChainStandsStill` | `TestALongSplitStoresNoCutOfItsLaterRounds`, `TestWhatIsWrittenForAProposerIsCountedOnceEvenIfItsCutFails` | For proposals and notices, which are the ways that are left. |
+| `TestOnlyPrefetchesYieldToAnotherSourcesOverdueRequest` | `TestNoFetchYieldsToAnotherSourcesOverdueRequest` | Its one case without a prefetch. |
+| `TestAFollowerThatRestartsKnowsWhatItHasPassedOn` | `TestAFollowerNeverSaysBacklogButGivesItsDelay`, `TestABundleThatAnEarlierRunMayHaveAdmittedIsNotRefusedAsBacklog` | It was marked. They forbid its false refusal. |
+
+### With their mechanism
+
+| Deleted | What went with it |
+|---|---|
+| `TestNothingIsRehearsedUnderADeepBacklog` | The backlog's say in rehearsing. `TestABundleThatWaitsIsScoutedOnce` bounds the same waste. |
+| `TestARequestFromBeforeTheSpreadGoesOnceToAnyIdlePeer`, `TestOnlyAPeerThatIsOvertakenWithoutCauseIsPassedOver` | Catching up's spread, and its expected delay for each peer. |
+| `TestAFollowerPassesOnEveryBundleThatItRemembers`, `TestAFollowersMemoryIsBoundedAndForgetsNothingThatWasAdmitted`, `TestAValidatorThatDropsWhatItAdmitsCannotShutAFollower` | A follower's memory of bundles. |
+| `TestALargeSurprisePutsEveryLaneInDoubt`, `TestAValidatorThatTrailsTheChainComplainsOfNobody`, `TestPeersThatComplainOfALaneAreAskedForItLater` | Complaints. |
+| `TestComplainersHaveTheirRoundTripOnceAQuorumHoldsTheBatch`, `TestAnOutageIsNotTakenForAPollsRoundTrip` | A poll's wait for complainers. |
+| `TestOnlyAComingProposersPollIsFetched`, `TestPollsOfBatchesInTheLogArePaidFor`, `TestPollsTakeAThirdOfTheCapacityToVerifyAtMost`, `TestAFullLaneDoesNotKeepAPolledBatchFromBeingVerified`, `TestANodeThatIsFarBehindPrefetchesNothing` | The work that a poll caused. `receiveHoldings` only stores the message. |
+| `TestAPeerThatIsLateWithAPrefetchIsAskedLastAndNoMore`, `TestPrefetchesLeaveARoundsFetchItsPlaceOnALink`, `TestPrefetchesButNotRoundsRestFromAPeerWhoseReplyWasSlow`, `TestPrefetchesOfTwoPollersDoNotAskOnePeerForTheSameBatch`, `TestPrefetchesKeepToAPeerThatHasHelped`, `TestBatchesThatNobodyServesKeepNoOtherFromBeingPrefetched` | Prefetching's own topic, queue, blame and choice of peers. |

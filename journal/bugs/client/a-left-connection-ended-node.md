@@ -10,3 +10,17 @@ A listener added through each stream's `session` would have mended that path. By
 So `platform/sessions.ts` replaces it, and listens to each session for its whole life.
 
 It keeps the manager's times. After 10 s of silence a call now goes out beside the ping, where it used to wait for the answer.
+
+## A second reading
+
+The replacement had no test of pings, idleness, GOAWAY or TLS. `sessions.test.ts` now has 18 scenes on real sockets with a fake clock, which pass on Node 20, 22 and 24.
+The reading found four bugs, none of which gave a wrong answer. All are mended.
+
+| Bug | Cause |
+|---|---|
+| A node that hung after its GOAWAY kept the client's socket open, even after `close`. | Node then waits for the other end to close first. The session now aborts the socket itself. |
+| A stalled handshake held every later call to that node. | Pings begin only once it is connected. It now has 25 s. |
+| A reset with neither an error nor a reply left its call waiting until the request's timeout. | Connect looks only for a reply or an error code. |
+| A call that was quiet for 15 minutes was cut off without an error, although pings were answered. | Node's own idle timer does not count their answers. We saw this with the times scaled down, since no fake clock reaches that timer. The session now has its own, which runs only between calls. |
+
+One difference from Connect's manager stays. Node sends no ping after a GOAWAY, so 25 s of silence then fail a call, which is tried again. The manager would wait for good, even on a dead node.
