@@ -11,6 +11,8 @@ import type { TLS } from "../src/platform/web.js";
 
 const [cert, key] = process.argv.slice(2).map((file) => readFileSync(file, "utf8"));
 const [quietMs, pongMs, idleMs] = [10_000, 15_000, 900_000];
+/** After stream 1, with no error. */
+const goAway = Buffer.from("000008" + "0700" + "00000000" + "00000001" + "00000000", "hex");
 
 /** A scene takes milliseconds, and most ways to fail it are to hang. */
 const scene = (name: string, play: (t: TestContext) => Promise<void>) => test(name, { timeout: 300_000 }, play);
@@ -212,7 +214,7 @@ for (const open of [false, true]) {
     await call.flush();
     const [[near], closed] = [await accepted, closing(s.firstSocket())];
     s.freeze();
-    near.write(Buffer.from("000008" + "0700" + "00000000" + "00000001" + "00000000", "hex")); // GOAWAY after stream 1, with no error
+    near.write(goAway);
     await once(near, "readable");
     patience.abort();
     await closed;
@@ -230,6 +232,27 @@ for (const [name, fault] of Object.entries(breaks)) {
     fault(stream);
     await assert.rejects(response);
     await (await s.call()).succeed();
+  });
+}
+
+const cuts: Record<string, (near: net.Socket, s: Awaited<ReturnType<typeof stage>>) => void> = {
+  "a closed socket": (near) => near.end(),
+  "a reset socket": (near) => near.resetAndDestroy(),
+  "a GOAWAY and a closed socket": (near) => near.end(goAway),
+  "a GOAWAY and a reset socket": (near) => near.once("readable", () => near.resetAndDestroy()).write(goAway),
+  "an unanswered ping": (_, s) => s.pass(quietMs + pongMs),
+  "the client's closing": (_, s) => s.connection.close(),
+};
+for (const [name, cut] of Object.entries(cuts)) {
+  scene(`a reply that is cut short by ${name} does not pass for whole`, async (t) => {
+    const s = await stage(t);
+    const [[near], { stream, response, flush }] = await Promise.all([once(s.link, "connection"), s.call()]);
+    stream.write("part");
+    const body = readAllBytes((await response).body, 100);
+    await flush();
+    s.freeze();
+    cut(near, s);
+    await assert.rejects(body);
   });
 }
 

@@ -13,11 +13,12 @@ It keeps the manager's times. After 10 s of silence a call now goes out beside t
 
 ## A second reading
 
-The replacement had no test of pings, idleness, GOAWAY or TLS. `sessions.test.ts` now has 18 scenes on real sockets with a fake clock, which pass on Node 20, 22 and 24.
-The reading found four bugs, none of which gave a wrong answer. All are mended.
+The replacement had no test of pings, idleness, GOAWAY or TLS. `sessions.test.ts` now has 24 scenes on real sockets with a fake clock, which pass on Node 20, 22 and 24.
+They catch each of eight planted bugs. We found five real ones, and mended them.
 
 | Bug | Cause |
 |---|---|
+| A reply that was cut short passed for whole. Proofs refuse such a reply, but `query` has none: by reading, it would decode an empty value if the cut fell just before that field. | After a GOAWAY, Node takes a reset of the socket for a proper end. Random faults showed it in up to 10 of 2,400 calls, and under Connect's manager too. With a listener on the socket, none of 14,400 was short. |
 | A node that hung after its GOAWAY kept the client's socket open, even after `close`. | Node then waits for the other end to close first. The session now aborts the socket itself. |
 | A stalled handshake held every later call to that node. | Pings begin only once it is connected. It now has 25 s. |
 | A reset with neither an error nor a reply left its call waiting until the request's timeout. | Connect looks only for a reply or an error code. |

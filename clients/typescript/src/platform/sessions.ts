@@ -49,7 +49,11 @@ class Session {
 
   constructor(authority: string, tls?: TLS) {
     const options = { ...tls, signal: this.#socket.signal };
-    const wire = (this.wire = http2.connect(authority, options, () => this.hear()));
+    const wire = (this.wire = http2.connect(authority, options, (_, socket) => {
+      // After a GOAWAY, Node would take a reset for a proper end, and half a reply for a whole one.
+      socket.prependListener("error", (error: Error) => this.end(error.message));
+      this.hear();
+    }));
     // This listener to errors stays for good. Once connected, each call learns of them through its stream.
     this.#connected = new Promise((resolve, reject) => wire.once("connect", resolve).on("error", reject));
     this.#timer = this.#endAfter(connectMs, "the node does not connect");
