@@ -345,3 +345,30 @@ The earlier readings went by the mechanism in a test's name. But these behaviour
 | `TestComplainersHaveTheirRoundTripOnceAQuorumHoldsTheBatch`, `TestAnOutageIsNotTakenForAPollsRoundTrip` | A poll's wait for complainers. |
 | `TestOnlyAComingProposersPollIsFetched`, `TestPollsOfBatchesInTheLogArePaidFor`, `TestPollsTakeAThirdOfTheCapacityToVerifyAtMost`, `TestAFullLaneDoesNotKeepAPolledBatchFromBeingVerified`, `TestANodeThatIsFarBehindPrefetchesNothing` | The work that a poll caused. `receiveHoldings` only stores the message. |
 | `TestAPeerThatIsLateWithAPrefetchIsAskedLastAndNoMore`, `TestPrefetchesLeaveARoundsFetchItsPlaceOnALink`, `TestPrefetchesButNotRoundsRestFromAPeerWhoseReplyWasSlow`, `TestPrefetchesOfTwoPollersDoNotAskOnePeerForTheSameBatch`, `TestPrefetchesKeepToAPeerThatHasHelped`, `TestBatchesThatNobodyServesKeepNoOtherFromBeingPrefetched` | Prefetching's own topic, queue, blame and choice of peers. |
+
+## After 816de62f
+
+A model that wrote none of them read every change to an existing test, the audit, the simulation, `spec/` and `.ci/run`, up to 4395cb44. No test is deleted, no limit is raised, and no test that passed has gained a mark.
+
+### Looser than before
+
+| Test | What it no longer demands | Verdict |
+|---|---|---|
+| `TestRepliesCountWhileTheyGrow`, `TestMegablocksAreEncodedInTurn` | That the node keeps a flooder's connection until it has answered all. Calls that are sent again also come by fewer connections at once. | Slightly less strict, and only after a drop, which is the product's rule. `TestAReplyCountsEvenIfItIsNeverWritten` adds more than is lost. |
+| `TestHoldingsOfFullLanesCostACutLittle` | That every cut keeps the limit. Two of five may miss it. | Slightly less strict. All five do the same work, so a slower cut still fails. Its verdict still depends on the core's speed. |
+
+### Changed, and as strict
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TestAPoolOutlastsALateReportThatTheConnectionIsReady` | It also begins after a failed dial. | Stricter. That case fails without its mend. |
+| `enginetest.Author` | It reads from its own node the batches that it has not overheard, where it panicked. | It asserts nothing. It reads only a height's first page, and would spin on a batch beyond that, so that its attack never comes. |
+| The TypeScript witness, the tests of handovers, and `TestPlantedBugsAreCaught` | Additions only. | Each new plant must fail its scene with given words, and the scene must pass without it. |
+| The audit's lie about a pruned height | It is planted within 60 heights. | That is the bound of the rule, which is unchanged. An older one was no lie. |
+| `TestADiskThatHistoryHasFilledIsMendedByALowerRetention` | The signer has a disk of its own in memory. | The disk that fills, and all assertions, are the same. |
+| `.ci/run` | Stages overlap, and history's tests have a process each under the race detector. | No test is left out. With stubs for the race stage's eight parts, each one's failure failed the stage, and the other seven still ran. |
+| The simulation's `checkWants` | It looks again if the layout changed while it looked. | A want that has ended stays so, and the second look finds it. |
+| `TestAnAbstentionKeepsTheCertificateThatItRestsOn` | Its scripted answers name their keys. | So do the engine's. No assertion changed. |
+| `spec/handover.pml` | It can change keys. | Without `NEW_KEYS` its macros give the old model. |
+
+`TestAKeyThatIsAboutToRetireDoesNotVouchForItsSuccessor` fails with the greeting from before c0da1efb. That commit only narrows which answers count.
