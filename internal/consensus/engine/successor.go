@@ -51,3 +51,12 @@ func (v *voter) keysAt(height format.Height) ownKeys {
 	}
 	return keys[0]
 }
+
+// hasKeysAbove reports whether this node has its slot's keys for a height that a tip leaves out of sight. Peers admit
+// the next keys from their announcement, but a machine that has only those cannot vouch for the one that still signs.
+func (v *voter) hasKeysAbove(tip format.Height) bool {
+	has := func(height format.Height) bool {
+		return v.keysAt(height).address == v.engine.at(height).members[v.self].ConsensusKey
+	}
+	return has(tip+1) || has(tip+blindHeights)
+}

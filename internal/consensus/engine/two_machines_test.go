@@ -34,7 +34,6 @@ func (a *arena) moveTo(slot int, machine *seat) {
 // The victim signs with the old machine and a traitor, and is wiped. By then the validator's address
 // leads to its clean machine, whose keys the mesh admits from their announcement.
 func TestAKeyThatIsYetToStartDoesNotVouchForTheOneInForce(t *testing.T) {
-	bug := knownbug.Expect(t, "a clean machine at a validator's address vouches for the old machine, which still signs")
 	const victim, moved, laggard, traitor = 0, 1, 2, 3
 	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
 		s, old, clean := a.seats[victim], a.seats[moved], a.announceMove(moved)
@@ -52,8 +51,7 @@ func TestAKeyThatIsYetToStartDoesNotVouchForTheOneInForce(t *testing.T) {
 		a.start(laggard, victim)
 		record := s.voter.signer.Record
 		if a.within(2*witnessPatience, func() bool { return record().Abstain > 0 || s.Status().Voting }) {
-			bug.Errorf("the key has signed at height %d, and may again above %d", signed, record().Abstain)
-			return
+			t.Fatalf("the key has signed at height %d, and may again above %d", signed, record().Abstain)
 		}
 		if a.moveTo(moved, old); !a.within(time.Minute, func() bool { return record().Abstain >= signed }) {
 			t.Errorf("once the old machine has answered, it abstains through %d of %d, and says: %s", record().Abstain, signed, s.Status().Reason)

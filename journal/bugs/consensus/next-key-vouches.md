@@ -11,7 +11,7 @@ Those were real engines in fake time. That the real mesh admits the key is from 
 
 ## The mend
 
-[The patch](next-key-vouches.patch) has a node vouch only if it has its slot's keys for one of the two heights above its tip.
+A node now vouches only if it has its slot's keys for one of the two heights above its tip.
 
 We first meant it to answer no greeting at all, and did not build that. A node that had put its new keys in place and then lost the last certificate would hold up every rebooted peer.
 
