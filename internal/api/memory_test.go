@@ -37,13 +37,15 @@ type miser struct {
 	headers, resets, pongs atomic.Int64
 	// dropped is set once the connection has ended, and the counts are final.
 	dropped atomic.Bool
+	// waiting is when its wait for an answer began, perhaps on an earlier connection.
+	waiting time.Time
 }
 
 func newMiser(t *testing.T, node *apitest.Node) *miser {
 	conn := must.Get(net.Dial("tcp", strings.TrimPrefix(node.URL, "http://")))
 	t.Cleanup(func() { conn.Close() })
 	must.Get(io.WriteString(conn, http2.ClientPreface))
-	m := &miser{Framer: http2.NewFramer(conn, nil)}
+	m := &miser{Framer: http2.NewFramer(conn, nil), waiting: time.Now()}
 	_ = m.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
 	_ = m.WriteSettingsAck()
 	go func() {
@@ -64,6 +66,13 @@ func newMiser(t *testing.T, node *apitest.Node) *miser {
 		}
 	}()
 	return m
+}
+
+// redial returns a miser that goes on waiting in the place of one that was dropped.
+func (m *miser) redial(t *testing.T, node *apitest.Node) *miser {
+	next := newMiser(t, node)
+	next.waiting = m.waiting
+	return next
 }
 
 // open starts a request, whose headers are names and values in turn.
@@ -103,8 +112,10 @@ func (m *miser) awaitAnswers(t *testing.T, calls int64) (lost int64) {
 	for n := range calls {
 		apitest.Await(t, "another call is answered", func() bool { return answers() > n || m.dropped.Load() })
 	}
-	if answers() == 0 {
-		t.Fatal("the node dropped a connection without any answer")
+	if answers() > 0 {
+		m.waiting = time.Now()
+	} else if time.Since(m.waiting) > time.Minute {
+		t.Fatal("the node drops connections, and answers nothing")
 	}
 	return max(0, calls-answers())
 }
@@ -260,14 +271,16 @@ func TestMegablocksAreEncodedInTurn(t *testing.T) {
 	peak := peakMiB(func() {
 		// Most of a burst is refused after a second, and one alone encodes too little to pass the limit.
 		for range bursts {
-			for left := int64(calls); left > 0; {
-				m := newMiser(t, node)
+			for m, left := newMiser(t, node), int64(calls); ; m = m.redial(t, node) {
 				for range left {
 					m.call(apiv1connect.NodeServiceGetMegablockProcedure, "application/json", request)
 				}
 				left = m.awaitAnswers(t, left)
 				// A stream that has timed out may still be encoding, and the next burst has a connection of its own.
 				apitest.Await(t, "the burst's turns have ended", func() bool { return encodingJSON() == 0 })
+				if left == 0 {
+					break
+				}
 			}
 		}
 	})
@@ -299,7 +312,7 @@ func TestRepliesCountWhileTheyGrow(t *testing.T) {
 		}
 		for _, m := range misers {
 			for lost := m.awaitAnswers(t, calls); lost > 0; lost = m.awaitAnswers(t, lost) {
-				m = newMiser(t, node)
+				m = m.redial(t, node)
 				for range lost {
 					m.call(apiv1connect.NodeServiceGetReceiptsProcedure, "application/proto", request)
 				}

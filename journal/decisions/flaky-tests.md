@@ -95,6 +95,7 @@ By reading we found two more races, neither of them seen: the test asked a node 
 
 **`TestRepliesCountWhileTheyGrow`** failed 8 runs of 10 with four copies on one core. The node closes a connection whose reset has not gone out within a second, and a starved node misses that second by itself.
 The test then waited for answers on a dead connection. It now sends the lost calls again on a new one, and passed 20 of 20 in the same setting, without the race detector. `TestMegablocksAreEncodedInTurn` shares that wait.
+At first we demanded an answer on every connection, which failed one starved run of six under the detector. Now the old minute between answers spans the connections.
 A planted node that counts no growing reply passed it too, three times on one core, since a slow node refuses most of a flood. `TestAReplyCountsEvenIfItIsNeverWritten` catches that node with one call.
 
 **`TestHoldingsOfFullLanesCostACutLittle`** timed one cut, perhaps amid a collection of its set-up's garbage. It now collects first, and takes the median of five pools: 13 to 14 ms of the 50 allowed. A core that is four times slower would still fail it.

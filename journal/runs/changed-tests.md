@@ -269,7 +269,7 @@ It is now planted only in a read of the last 60 heights, since [an older one may
 
 | Test | Change | Why it is as strict |
 |---|---|---|
-| `TestRepliesCountWhileTheyGrow`, `TestMegablocksAreEncodedInTurn` | Calls that are lost with a dropped connection are sent again. | The floods and the limits are the same, and as many answers are demanded. A drop fails them only if it precedes every answer. |
+| `TestRepliesCountWhileTheyGrow`, `TestMegablocksAreEncodedInTurn` | Calls that are lost with a dropped connection are sent again. | The floods and the limits are the same, and as many answers are demanded. A minute without an answer still fails them, across connections. |
 | `TestHoldingsOfFullLanesCostACutLittle` | The median of five first cuts, each after a collection. | The pool and the limit are the same. |
 | `TestADiskThatHistoryHasFilledIsMendedByALowerRetention` | The signer's record is in memory. | It was never on the disk that fills. No assertion has changed. |
 
