@@ -59,6 +59,39 @@ func TestAKeyThatIsYetToStartDoesNotVouchForTheOneInForce(t *testing.T) {
 	})
 }
 
+// A clean machine has followed the chain from an empty disk. The old one goes on with a traitor and one
+// other, and the clean one restarts where it reaches only that traitor and a laggard.
+func TestAKeyThatIsYetToStartDoesNotVouchToItself(t *testing.T) {
+	bug := knownbug.Expect(t, "a clean machine counts the old machine's power as its own, and passes for current")
+	const other, moved, laggard, traitor = 0, 1, 2, 3
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		old, clean := a.seats[moved], a.announceMove(moved)
+		clean.fs = vfs.NewMem()
+		a.start(other, moved, laggard, traitor)
+		a.moveTo(moved, clean)
+		must.Get(clean.Await(t.Context(), 10))
+		a.stop(laggard)
+		a.moveTo(moved, old)
+		must.Get(old.Await(t.Context(), 30))
+		a.stop(other, moved, traitor)
+		time.Sleep(time.Second)
+
+		a.moveTo(moved, clean)
+		a.traitor(traitor)
+		a.start(laggard)
+		knows := func() bool { _, known := clean.Current(); return known }
+		if a.within(2*witnessPatience, knows) {
+			bug.Errorf("it is current at height %d, and the old machine is at %d", clean.Newest(), old.Newest())
+			return
+		}
+		a.start(other)
+		a.within(time.Minute, knows)
+		if found, _ := clean.Current(); found+1 < old.Newest() {
+			t.Errorf("once a quorum of others has answered, it has found height %d of %d", found, old.Newest())
+		}
+	})
+}
+
 // The old machine and a laggard are cut off as the last height of the old keys is decided. The victim goes on with
 // the successor and a traitor, is rolled back to that height, and reaches all but the successor.
 func TestAKeyThatIsAboutToRetireIsNoWitnessForItsSuccessor(t *testing.T) {
