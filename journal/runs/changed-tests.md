@@ -348,13 +348,13 @@ The earlier readings went by the mechanism in a test's name. But these behaviour
 
 ## After 816de62f
 
-A model that wrote none of them read every change to an existing test, the audit, the simulation, `spec/` and `.ci/run`, up to 4395cb44. No test is deleted, no limit is raised, and no test that passed has gained a mark.
+A model that wrote none of them read every change to an existing test, the audit, the simulation, `spec/` and `.ci/run`, up to cd9311bc. No test is deleted, no limit on memory or cost is raised, and no test that passed has gained a mark.
 
 ### Looser than before
 
 | Test | What it no longer demands | Verdict |
 |---|---|---|
-| `TestRepliesCountWhileTheyGrow`, `TestMegablocksAreEncodedInTurn` | That the node keeps a flooder's connection until it has answered all. Calls that are sent again also come by fewer connections at once. | Slightly less strict, and only after a drop, which is the product's rule. `TestAReplyCountsEvenIfItIsNeverWritten` adds more than is lost. |
+| `TestRepliesCountWhileTheyGrow`, `TestMegablocksAreEncodedInTurn` | That the node keeps a flooder's connection until it has answered all. Calls that are sent again also come by fewer connections at once. Since ee19f1dc it may drop them unanswered for a minute. That is checked only at a drop, so up to three minutes may part two answers, for one. | Slightly less strict, and only after a drop, which is the product's rule. `TestAReplyCountsEvenIfItIsNeverWritten` adds more than is lost. |
 | `TestHoldingsOfFullLanesCostACutLittle` | That every cut keeps the limit. Two of five may miss it. | Slightly less strict. All five do the same work, so a slower cut still fails. Its verdict still depends on the core's speed. |
 
 ### Changed, and as strict
@@ -369,6 +369,7 @@ A model that wrote none of them read every change to an existing test, the audit
 | `.ci/run` | Stages overlap, and history's tests have a process each under the race detector. | No test is left out. With stubs for the race stage's eight parts, each one's failure failed the stage, and the other seven still ran. |
 | The simulation's `checkWants` | It looks again if the layout changed while it looked. | A want that has ended stays so, and the second look finds it. |
 | `TestAnAbstentionKeepsTheCertificateThatItRestsOn` | Its scripted answers name their keys. | So do the engine's. No assertion changed. |
+| `TestAKeyThatIsYetToStartDoesNotVouchForTheOneInForce` | Its mark is gone. | Stricter. |
 | `spec/handover.pml` | It can change keys. | Without `NEW_KEYS` its macros give the old model. |
 
 `TestAKeyThatIsAboutToRetireDoesNotVouchForItsSuccessor` fails with the greeting from before c0da1efb. That commit only narrows which answers count.
