@@ -41,6 +41,7 @@ type node struct {
 	delay                    atomic.Int64 // of the answers that it gets
 	outbound                 atomic.Int64 // the delay of its questions
 	hidden                   atomic.Bool  // it has no link to a follower
+	keyless                  atomic.Bool  // another machine signs for its slot
 	lies                     atomic.Bool  // it tells everybody, on every side, that nothing is decided
 }
 
@@ -89,7 +90,7 @@ func start(t *testing.T, powers ...int64) []*node {
 	for i := range powers {
 		n := &node{self: mesh.Peer(i), peers: &nodes}
 		n.Monitor = New(Config{
-			Genesis: g, Network: n,
+			Genesis: g, Network: n, LacksKeys: n.keyless.Load,
 			Greeting: func() (format.Height, bool) { return format.Height(n.greeting.Load()), n.greeting.Load() > 0 },
 			Newest:   func() format.Height { return format.Height(n.newest.Load()) },
 			Height:   func() format.Height { return format.Height(n.height.Load()) },
@@ -406,4 +407,19 @@ func TestTheDelayIsHalfTheRoundTripToTheNearestQuorum(t *testing.T) {
 			t.Errorf("with round trips of %v the delay is %v", roundTrips, l.delay)
 		}
 	}
+}
+
+func TestAMachineWithoutItsSlotsKeysKeepsNobodyCurrent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := start(t, 1, 1, 1, 1)
+		clean, laggard, liar := nodes[1], nodes[2], nodes[3]
+		clean.keyless.Store(true)
+		expect(t, ages, nil, nodes...)
+		clean.side.Store(1)
+		laggard.side.Store(1)
+		liar.lies.Store(true)
+		expect(t, patience+moment, ErrCutOff, clean, laggard)
+		clean.keyless.Store(false)
+		expect(t, patience, nil, clean, laggard)
+	})
 }

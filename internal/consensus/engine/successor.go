@@ -60,3 +60,6 @@ func (v *voter) hasKeysAbove(tip format.Height) bool {
 	}
 	return has(tip+1) || has(tip+blindHeights)
 }
+
+// LacksKeys reports whether this node has a slot for which another machine may be signing. It does not block.
+func (e *Engine) LacksKeys() bool { return e.voter != nil && !e.voter.hasKeysAbove(e.Newest()) }

@@ -62,7 +62,6 @@ func TestAKeyThatIsYetToStartDoesNotVouchForTheOneInForce(t *testing.T) {
 // A clean machine has followed the chain from an empty disk. The old one goes on with a traitor and one
 // other, and the clean one restarts where it reaches only that traitor and a laggard.
 func TestAKeyThatIsYetToStartDoesNotVouchToItself(t *testing.T) {
-	bug := knownbug.Expect(t, "a clean machine counts the old machine's power as its own, and passes for current")
 	const other, moved, laggard, traitor = 0, 1, 2, 3
 	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
 		old, clean := a.seats[moved], a.announceMove(moved)
@@ -81,8 +80,7 @@ func TestAKeyThatIsYetToStartDoesNotVouchToItself(t *testing.T) {
 		a.start(laggard)
 		knows := func() bool { _, known := clean.Current(); return known }
 		if a.within(2*witnessPatience, knows) {
-			bug.Errorf("it is current at height %d, and the old machine is at %d", clean.Newest(), old.Newest())
-			return
+			t.Fatalf("it is current at height %d, and the old machine is at %d", clean.Newest(), old.Newest())
 		}
 		a.start(other)
 		a.within(time.Minute, knows)

@@ -13,7 +13,7 @@
 - [lock-without-its-polka](lock-without-its-polka.md): A damaged justification left a lock that nothing could release
 - [many-validators](many-validators.md): With 313 validators or more, every proposer panicked
 - [minority-does-not-stop-a-height](minority-does-not-stop-a-height.md): A height commits although an honest minority has another result
-- [next-key-counts-itself](next-key-counts-itself.md): A key that is yet to start still vouches to itself
+- [next-key-counts-itself](next-key-counts-itself.md): A key that was yet to start vouched to itself
 - [next-key-vouches](next-key-vouches.md): A key that was yet to start vouched for the one in force
 - [overlap](overlap.md): Why `overlap.json` fails: its quorum needs the slow links, and then every copy
 - [ran-alone](ran-alone.md): A validator that had once run alone could not join its network by the advice that it gave
