@@ -35,21 +35,16 @@ type miser struct {
 
 	// These count the frames that it has been sent.
 	headers, resets, pongs atomic.Int64
-	// dropped is set once the connection has ended, and the counts are final.
-	dropped atomic.Bool
-	// waiting is when its wait for an answer began, perhaps on an earlier connection.
-	waiting time.Time
 }
 
 func newMiser(t *testing.T, node *apitest.Node) *miser {
 	conn := must.Get(net.Dial("tcp", strings.TrimPrefix(node.URL, "http://")))
 	t.Cleanup(func() { conn.Close() })
 	must.Get(io.WriteString(conn, http2.ClientPreface))
-	m := &miser{Framer: http2.NewFramer(conn, nil), waiting: time.Now()}
+	m := &miser{Framer: http2.NewFramer(conn, nil)}
 	_ = m.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
 	_ = m.WriteSettingsAck()
 	go func() {
-		defer m.dropped.Store(true)
 		for reader := http2.NewFramer(nil, conn); ; {
 			frame, err := reader.ReadFrame()
 			if err != nil {
@@ -66,13 +61,6 @@ func newMiser(t *testing.T, node *apitest.Node) *miser {
 		}
 	}()
 	return m
-}
-
-// redial returns a miser that goes on waiting in the place of one that was dropped.
-func (m *miser) redial(t *testing.T, node *apitest.Node) *miser {
-	next := newMiser(t, node)
-	next.waiting = m.waiting
-	return next
 }
 
 // open starts a request, whose headers are names and values in turn.
@@ -104,20 +92,10 @@ func (m *miser) sync(t *testing.T) {
 
 // awaitAnswers waits until so many calls have been answered or reset. It gives up only
 // if the answers stop: under the race detector, a busy core takes a minute over them all.
-//
-// A starved node may take a second over a reset, and then drops the connection as if
-// its client read nothing. The caller must send the calls that were lost with it again.
-func (m *miser) awaitAnswers(t *testing.T, calls int64) (lost int64) {
-	answers := func() int64 { return m.headers.Load() + m.resets.Load() }
+func (m *miser) awaitAnswers(t *testing.T, calls int64) {
 	for n := range calls {
-		apitest.Await(t, "another call is answered", func() bool { return answers() > n || m.dropped.Load() })
+		apitest.Await(t, "another call is answered", func() bool { return m.headers.Load()+m.resets.Load() > n })
 	}
-	if answers() > 0 {
-		m.waiting = time.Now()
-	} else if time.Since(m.waiting) > time.Minute {
-		t.Fatal("the node drops connections, and answers nothing")
-	}
-	return max(0, calls-answers())
 }
 
 // liveMiB returns the size of the heap without its garbage. The collector spares whatever
@@ -271,17 +249,13 @@ func TestMegablocksAreEncodedInTurn(t *testing.T) {
 	peak := peakMiB(func() {
 		// Most of a burst is refused after a second, and one alone encodes too little to pass the limit.
 		for range bursts {
-			for m, left := newMiser(t, node), int64(calls); ; m = m.redial(t, node) {
-				for range left {
-					m.call(apiv1connect.NodeServiceGetMegablockProcedure, "application/json", request)
-				}
-				left = m.awaitAnswers(t, left)
-				// A stream that has timed out may still be encoding, and the next burst has a connection of its own.
-				apitest.Await(t, "the burst's turns have ended", func() bool { return encodingJSON() == 0 })
-				if left == 0 {
-					break
-				}
+			m := newMiser(t, node)
+			for range calls {
+				m.call(apiv1connect.NodeServiceGetMegablockProcedure, "application/json", request)
 			}
+			m.awaitAnswers(t, calls)
+			// A stream that has timed out may still be encoding, and the next burst has a connection of its own.
+			apitest.Await(t, "the burst's turns have ended", func() bool { return encodingJSON() == 0 })
 		}
 	})
 	if peak > 5*256/2 { // buffers are larger than their contents, and four are being filled
@@ -311,12 +285,7 @@ func TestRepliesCountWhileTheyGrow(t *testing.T) {
 			}
 		}
 		for _, m := range misers {
-			for lost := m.awaitAnswers(t, calls); lost > 0; lost = m.awaitAnswers(t, lost) {
-				m = m.redial(t, node)
-				for range lost {
-					m.call(apiv1connect.NodeServiceGetReceiptsProcedure, "application/proto", request)
-				}
-			}
+			m.awaitAnswers(t, calls)
 		}
 	})
 	if peak > 2*256 {

@@ -102,3 +102,5 @@ A planted node that counts no growing reply passed it too, three times on one co
 
 **`TestADiskThatHistoryHasFilledIsMendedByALowerRetention`** had its data in memory, but its signer's record on the machine's disk, which so set the pace of its heights. The record is now in memory too.
 With 2 s added to each sync of a record on the disk, the old test had not ended after 15 minutes, and the new one passed in 48 s.
+
+The mends of the two floods and of the cut [were taken back](../runs/changed-tests.md#three-looser-tests-were-put-back), since they were looser.

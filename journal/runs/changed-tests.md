@@ -373,3 +373,8 @@ A model that wrote none of them read every change to an existing test, the audit
 | `spec/handover.pml` | It can change keys. | Without `NEW_KEYS` its macros give the old model. |
 
 `TestAKeyThatIsAboutToRetireDoesNotVouchForItsSuccessor` fails with the greeting from before c0da1efb. That commit only narrows which answers count.
+
+## Three looser tests were put back
+
+The second reader found the new forms of `TestRepliesCountWhileTheyGrow`, `TestMegablocksAreEncodedInTurn` and `TestHoldingsOfFullLanesCostACutLittle` slightly looser.
+So they are again as before 6670d54b, and the floods again have the machine to themselves under the race detector. They can still fail on a starved core.
