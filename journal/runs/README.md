@@ -10,6 +10,7 @@
 - [bad-day](bad-day.md): What real machines said about the bad day
 - [changed-tests](changed-tests.md): A second reading of every test that changed after be37683
 - [eight-cores](eight-cores.md): 100 validators of eight cores
+- [every-workload-again](every-workload-again.md): The workloads again, at most three at a time
 - [every-workload](every-workload.md): The workloads' verdicts, and three versions in turn
 - [first-version](first-version.md): The first version
 - [growth](growth.md): Growth in a long run

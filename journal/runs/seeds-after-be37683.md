@@ -18,6 +18,7 @@ Main moved during the first sweep, so each 3,000 ran on the newest commit of the
 | 20800001 to 20830000 | cb252faa | 20809652 |
 | 20900001 to 20912000 | b70e1037 | 20902816 |
 | 21000001 to 21030000 | 526a1064, whose product is that of b70e1037 | 21019048 |
+| 21100001 to 21130000 | c0da1efb | None |
 
 ## Every failure
 
