@@ -224,3 +224,22 @@ Other tests ran meanwhile: the load on 32 cores was 45 at first, 25 between the 
   The audit's list does so for P17 to P19, P46, P62 to P64 and P112.
 - **That limit first spoke only of a node that starts.** By reading, a running node's lease also counts by the newest roster that it knows.
   So an old machine and one liar of four can keep a laggard current while it is cut off from the rest. We did not stage that.
+
+## 739e1727 and 62a3eed2, after two more mends
+
+The first mends [the fork's mirror](../bugs/consensus/next-key-vouches.md), and the second [a stale answer](../bugs/consensus/next-key-counts-itself.md).
+Each was built without cgo and audited twice in a row, detached and in a network namespace of its own. No rule changed. These are all the runs, and none tried P54.
+`.ci/run` ran beside them, and the second and third overlapped for four minutes. At their starts and ends, the load on 32 cores was 32 to 287.
+
+| Commit | Last line |
+|---|---|
+| 739e1727 | `PASS broken=P9,P25 kept=91/94 accepted=P9,P25 faults=134 skipped=0 unstaged=0 violations=6 lies_caught=135/135 seconds=893` |
+| 739e1727 | `PASS broken=P9,P25 kept=91/94 accepted=P9,P25 faults=134 skipped=0 unstaged=0 violations=6 lies_caught=135/135 seconds=859` |
+| 62a3eed2 | `PASS broken=P9,P25 kept=91/94 accepted=P9,P25 faults=134 skipped=0 unstaged=0 violations=6 lies_caught=135/135 seconds=903` |
+| 62a3eed2 | `PASS broken=P9,P25 kept=91/94 accepted=P9,P25 faults=134 skipped=0 unstaged=0 violations=7 lies_caught=135/135 seconds=818` |
+
+- **The runs test neither mend.** The audit changes no validator's keys (P112), and it passed on the products that had these bugs.
+- **In the last run both stagings of P25 stalled,** where one did in the others. The chain also stood after a second wipe when the first third was *ready*, until the audit ran `recover-signer` 30 s later.
+  That staging does not wait for the first third to vote, so we infer that it had yet to sit out its two heights. A run that passes keeps no record to check that in. Wiping each third as soon as the last *votes* passed in all four.
+- **2, 5, 0 and 2 streams were open after 40 s,** which is a note. Four were a follower's, and listed only transactions that never settled.
+  The second run's five owed receipts of height 654, under round trips of 3.2 s. We did not check that this height came later.
