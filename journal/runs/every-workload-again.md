@@ -39,3 +39,27 @@ The host took at most a tenth, and the yardstick was 64 to 94. `changes` began o
 | `followers` (m), `disks` | 16 | passed |
 | `nation --shorten 60` | 11 | passed: 191, at CPU 101, in 7,755 MiB |
 | `peak --validators 4 --cores 5 --rate 50000` | 32 | passed: 412 in `peak` |
+
+## At 62a3eed2
+
+Each ran alone, but for the two `overlap`s, which had 16 cores each (m). The host took at most 1%, and no run had a violation.
+[Performance](../../docs/performance.md#four-validators) has the flags, and the three versions in turn.
+
+| Workload | Verdict |
+|---|---|
+| `changes` | passed: 175 to 201, 1.03 times, a longest gap of 255, and a rejoin in 10.5 s |
+| `rush`, `surge`, `pool`, `price`, `overload`, `steps60`, `steps75`, `overlap-quorum` | passed |
+| `ceiling` | passed: 474, 492, 530, 520, 720 and 3,480 from 70,000 to 120,000 a second |
+| `steps` | passed: at most 555, but 10,100 in its last step |
+| `rush-traitor` | **failed**: bystanders 1,410, 915 and 1,330; traders 1,490 and 1,330 |
+| `starved` | **failed**: 1,570, and 1,650 in its worst 10 s; 1,510 in `waking` |
+| `overlap` | **failed**: [10,150](../bugs/consensus/overlap.md) |
+| `paged` | **failed**: 366 in `measure`, but [a rejoin in 15 s](../bugs/kit/leap-on-cold-pages.md). The wiped validator had only the shortened phase of its 480 s, and did not return in it. |
+
+These ran on a fourth machine, three at a time and beside the simulation (m, yardstick 50 to 62).
+
+| Workload | Verdict |
+|---|---|
+| `smoke`, the seven of `short/` | passed |
+| `audit/outside31 --validators 10 --rate 1000` | passed. Five validators ran in each of two network namespaces, with no route between them from 99 to 115 s. No power loss was staged. |
+| `audit/rehearsal --rate 1000` | void again: its forger did nothing. We did not find out why. |
