@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/rules/bundle"
 )
 
 // A TurnedAwayError is a rejection that ordering would give a transaction, or a refusal
@@ -55,13 +54,14 @@ func (x *Executor) Orderable(id format.ID) bool {
 // findRoom fails if a transaction's queue is too long, or if it is a bundle of which more
 // arrive than settle. The state's lock is held.
 func (x *Executor) findRoom(tx *format.Tx) error {
-	if outcome := x.state.Admit(tx); outcome.Status != format.Applied {
-		return &TurnedAwayError{Outcome: outcome}
+	admission := x.state.Admit(tx)
+	if admission.Status != format.Applied {
+		return &TurnedAwayError{Outcome: admission.Outcome}
 	}
-	if !tx.IsBundle() || tx.IsNode() {
+	b := admission.Bundle
+	if b == nil {
 		return nil
 	}
-	b, _ := bundle.New(x.hosted(), format.Position{}, tx)
 	// A lot that followed from the transaction would let its sender try salts until one wins.
 	retryAfter, ok := x.door.Admit(b, rand.Float64())
 	if ok {

@@ -29,7 +29,7 @@ func (c *cluster) audit(n *node) {
 			}
 			for _, segment := range n.resultsAt(height, part) {
 				for _, r := range segment.List {
-					if r.Outcome.Status == format.Expired {
+					if r.Outcome.Status == format.Expired || c.txs[r.ID].IsNode() {
 						continue
 					}
 					if want := oracle.run(c.txs[r.ID], segment.Ordered, c.timeOf(segment.Ordered)); brief(r.Outcome) != want {

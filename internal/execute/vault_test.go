@@ -185,7 +185,7 @@ func (s *serial) run(tx *format.Tx, height format.Height, time int64) string {
 	for i, leg := range tx.Legs {
 		response := must.Get(s.apps[leg.App].Execute(context.Background(), protocol.ExecuteRequest{
 			Parent: versions[leg.App], Height: height, Time: time,
-			Items: []protocol.Item{{Sender: tx.Sender(), Legs: []protocol.Leg{{Call: leg.Call, Purse: purse}}}},
+			Items: []protocol.Item{{Sender: tx.Actor(i), Legs: []protocol.Leg{{Call: leg.Call, Purse: purse}}, LegGrowth: protocol.Bought(tx)}},
 		}))
 		result := response.Results[0]
 		if result.Code != "" {

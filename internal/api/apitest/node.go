@@ -80,6 +80,8 @@ type Health struct {
 	Full *lane.ShareError
 	// Lose makes the lane drop what it admits. Trust makes it skip signatures.
 	Lose, Trust bool
+	// Panics makes the executor panic at every submission.
+	Panics bool
 }
 
 // Set changes the node's health.
@@ -157,9 +159,12 @@ func (x executor) Await(ctx context.Context, height format.Height) error {
 func (x executor) Admit(txs []*format.Tx) []error {
 	x.chain.mu.RLock()
 	defer x.chain.mu.RUnlock()
+	if x.health.Load().Panics {
+		panic("on purpose")
+	}
 	errs, state, unready := make([]error, len(txs)), x.chain.state, x.health.Load().Unready
 	for i, tx := range txs {
-		switch outcome := state.Admit(tx); {
+		switch outcome := state.Admit(tx).Outcome; {
 		case tx.Genesis() != x.chain.genesisHash:
 			errs[i] = execute.ErrWrongNetwork
 		case unready != nil:

@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"tidewater.example/megablock/internal/app/protocol"
-	"tidewater.example/megablock/internal/rules/bundle"
 )
 
 // A trail is what a branch has run and not rewound.
 type trail struct {
-	first protocol.ExecuteRequest // of its first call, without the items
+	first protocol.ExecuteRequest // the setting of its first call
 	calls []trailCall
 	lost  bool // a call has failed, so nobody knows
 }
@@ -23,7 +22,7 @@ type trailCall struct {
 
 func (t *trail) add(request protocol.ExecuteRequest, results []protocol.Result, took time.Duration) {
 	if len(t.calls) == 0 {
-		t.first = protocol.ExecuteRequest{Parent: request.Parent, Height: request.Height, Time: request.Time, Rules: request.Rules}
+		t.first = request.Setting()
 	}
 	t.rewind(request.Rewind)
 	t.calls = append(t.calls, trailCall{request.Items[:len(results)], results, took})
@@ -43,12 +42,12 @@ func (t *trail) rewind(items int) {
 
 // answers reports whether the trail has run just what a request asks for.
 func (t *trail) answers(request protocol.ExecuteRequest) bool {
-	if request.Parent != t.first.Parent || request.Height != t.first.Height || request.Time != t.first.Time || request.Rules != t.first.Rules {
+	if !protocol.SameSetting(request, t.first) {
 		return false
 	}
 	rest := request.Items
 	for _, call := range t.calls {
-		if len(call.items) > len(rest) || !bundle.SameItems(call.items, rest[:len(call.items)]) {
+		if len(call.items) > len(rest) || !protocol.SameItems(call.items, rest[:len(call.items)]) {
 			return false
 		}
 		rest = rest[len(call.items):]
