@@ -54,6 +54,9 @@ and are replaced in its arguments. Its output goes to abci.log in the applicatio
 				options.Address = "unix://" + socket
 				defer os.Remove(socket)
 			}
+			if _, err := abciProcess(options, command, options.StateDir()); err != nil { // Before the adapter moves any state.
+				return err
+			}
 			options.Strict = os.Getenv(conformVariable) != ""
 			options.Logger = c.logger(config.Default().Log)
 			program := &programFile{name: command[0]}
@@ -107,18 +110,22 @@ func (p *programFile) replaced() bool {
 	return then != nil && (!os.SameFile(then, now) || !then.ModTime().Equal(now.ModTime()))
 }
 
-func runABCI(ctx context.Context, options abci.Config, command []string, dir string, grace time.Duration) error {
-	p := supervise.Process{
+func abciProcess(options abci.Config, command []string, dir string) (*supervise.Process, error) {
+	p := &supervise.Process{
 		Name:    command[0],
-		Env:     []string{"ABCI_ADDRESS=" + options.Address, "ABCI_DATA=" + dir},
+		Command: command,
 		Log:     filepath.Join(options.Dir, "abci.log"),
 		PIDFile: filepath.Join(options.Dir, "abci.pid"),
-		Grace:   grace,
 	}
-	variables := strings.NewReplacer("$ABCI_ADDRESS", options.Address, "$ABCI_DATA", dir)
-	for _, word := range command {
-		p.Command = append(p.Command, variables.Replace(word))
+	return p, p.Define(map[string]string{"ABCI_ADDRESS": options.Address, "ABCI_DATA": dir})
+}
+
+func runABCI(ctx context.Context, options abci.Config, command []string, dir string, grace time.Duration) error {
+	p, err := abciProcess(options, command, dir)
+	if err != nil {
+		return err
 	}
+	p.Grace = grace
 	if err := p.RunToEnd(ctx); err != nil {
 		return fmt.Errorf("%w: see %s", err, p.Log)
 	}

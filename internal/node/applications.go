@@ -113,18 +113,14 @@ func Command(home config.Home, c config.Config, genesisFile, name string, comman
 	}
 	p := &supervise.Process{
 		Name:    name,
-		Command: slices.Clone(command),
+		Command: command,
 		Dir:     string(home),
 		Log:     home.LogFile(name),
 		PIDFile: home.ApplicationPIDFile(name),
 	}
-	for variable, value := range variables {
-		p.Env = append(p.Env, variable+"="+value)
-		for i := range command {
-			p.Command[i] = strings.ReplaceAll(p.Command[i], "$"+variable, value)
-		}
+	if err := p.Define(variables, "ABCI_ADDRESS", "ABCI_DATA"); err != nil {
+		return protocol.Endpoint{}, nil, fmt.Errorf("the command of %s: %w", name, err)
 	}
-	slices.Sort(p.Env)
 	return protocol.Endpoint{Address: variables["MEGABLOCK_LISTEN"]}, p, os.MkdirAll(dir, 0o700)
 }
 

@@ -20,7 +20,10 @@ import (
 // The application's state is deleted only for a new one that has been checked. While
 // that is being built, the old one lies beside it under another name.
 
-func (a *Adapter) stateDir() string { return filepath.Join(a.config.Dir, "state") }
+// StateDir is where the application keeps its state.
+func (c Config) StateDir() string { return filepath.Join(c.Dir, "state") }
+
+func (a *Adapter) stateDir() string { return a.config.StateDir() }
 
 // previousDir is the old state while it is still the one that counts.
 func (a *Adapter) previousDir() string { return a.stateDir() + ".previous" }
