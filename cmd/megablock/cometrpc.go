@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"time"
@@ -45,7 +46,7 @@ func (c *cli) cometRPCCommand() *cobra.Command {
 	}
 	f.register(cmd)
 	cmd.Flags().StringVar(&f.from, "from", "", "the `name` of the key that signs the envelopes")
-	cmd.Flags().StringVar(&f.listen, "listen", "127.0.0.1:26658", "the `HOST:PORT` to serve at")
+	cmd.Flags().StringVar(&f.listen, "listen", "127.0.0.1:26658", "the `HOST:PORT` to serve at, on loopback")
 	_ = cmd.MarkFlagRequired("from")
 	return cmd
 }
@@ -73,18 +74,23 @@ func (c *cli) cometRPC(ctx context.Context, application string, f gatewayFlags) 
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", f.listen)
+	address, err := net.ResolveTCPAddr("tcp", f.listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	if !address.IP.IsLoopback() {
+		return fmt.Errorf("anyone who reaches %s could read and spend as %s: listen on loopback, and serve other machines through a proxy that checks who calls", f.listen, f.from)
+	}
+	listener, err := net.ListenTCP("tcp", address)
 	if err != nil {
 		return fmt.Errorf("%w: choose another --listen", err)
 	}
 	defer listener.Close()
 	chainID := cmp.Or(settings.ChainID, application)
-	server := &http.Server{ReadTimeout: 10 * time.Second, Handler: cometrpc.Handler(cometrpc.Config{
+	server := &http.Server{ReadTimeout: 10 * time.Second, Handler: cometrpc.Handler(ctx, cometrpc.Config{
 		Network: s, Application: application, Part: part, ChainID: chainID, Timeout: f.timeout,
-		Submit: func(ctx context.Context, call []byte) (*client.Receipt, error) {
-			ctx, cancel := context.WithTimeout(ctx, f.timeout)
-			defer cancel()
-			return s.Submit(ctx, client.Transaction{Key: key, Legs: []format.Leg{{App: application, Call: call}}})
+		Submit: func(ctx context.Context, call []byte, last format.Height) (*client.Receipt, error) {
+			return submitBy(ctx, s.Client, client.Transaction{Key: key, Legs: []format.Leg{{App: application, Call: call}}}, last)
 		},
 	})}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
@@ -95,4 +101,19 @@ func (c *cli) cometRPC(ctx context.Context, application string, f gatewayFlags) 
 		return err
 	}
 	return nil
+}
+
+// submitBy submits a transaction that no height after last can order, unless that is zero.
+func submitBy(ctx context.Context, c *client.Client, t client.Transaction, last format.Height) (*client.Receipt, error) {
+	if last == 0 {
+		return c.Submit(ctx, t)
+	}
+	tx, err := c.Sign(t)
+	if err == nil && tx.ID.Expiry() > last {
+		tx, err = format.Draft{Genesis: tx.Genesis(), Salt: rand.Uint64(), Expiry: last, Legs: t.Legs}.Sign(t.Key)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.SubmitSigned(ctx, tx)
 }

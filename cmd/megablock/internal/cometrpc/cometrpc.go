@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"net/url"
@@ -23,8 +22,6 @@ import (
 	"github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	rpc "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	"github.com/cometbft/cometbft/types"
-	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/singleflight"
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
@@ -34,8 +31,6 @@ import (
 const (
 	// version is the release of CometBFT whose RPC this is. Clients choose their decoding by it.
 	version = "0.38.0"
-	// keptResults is how many of the latest transactions can be looked up.
-	keptResults = 10_000
 	// maxRequestBytes has room for the largest transaction in base64.
 	maxRequestBytes = 2 * format.MaxTxBytes
 	// otherCode stands for a rejection that has no code of the application's.
@@ -46,6 +41,7 @@ const (
 type Network interface {
 	Roots(ctx context.Context, o client.ReadOptions) (*client.Certificate, error)
 	Query(ctx context.Context, q client.Query, o client.ReadOptions) (*client.Answer, error)
+	Lookup(ctx context.Context, id format.ID, o client.ReadOptions) (*client.Fate, error)
 }
 
 // Config is what [Handler] works with.
@@ -54,22 +50,23 @@ type Config struct {
 	Application string
 	Part        format.Part
 	ChainID     string
-	// Submit returns the receipt of a call to the application.
-	Submit func(ctx context.Context, call []byte) (*client.Receipt, error)
-	// Timeout bounds each query.
+	// Submit returns the receipt of a call to the application, and fails like [client.Client.Submit].
+	// Unless last is zero, no later height may order the call.
+	Submit func(ctx context.Context, call []byte, last format.Height) (*client.Receipt, error)
+	// Timeout bounds each caller's wait.
 	Timeout time.Duration
 }
 
 type gateway struct {
 	Config
-	sending singleflight.Group
-	settled *lru.Cache[string, *results.ResultTx] // by hash
+	life   context.Context
+	outbox *outbox
 }
 
 // Handler serves JSON-RPC by POST. It refuses pages of other origins, which could spend the payer's credit.
-func Handler(config Config) http.Handler {
-	g := &gateway{Config: config}
-	g.settled, _ = lru.New[string, *results.ResultTx](keptResults) // fails only for no room at all
+// It follows what it has sent until ctx ends.
+func Handler(ctx context.Context, config Config) http.Handler {
+	g := &gateway{Config: config, life: ctx, outbox: newOutbox()}
 	methods := http.NewServeMux()
 	server.RegisterRPCFuncs(methods, map[string]*server.RPCFunc{
 		"health":              server.NewRPCFunc(func(*rpc.Context) (*results.ResultHealth, error) { return new(results.ResultHealth), nil }, ""),
@@ -132,14 +129,22 @@ func (g *gateway) query(c *rpc.Context, path string, data bytes.HexBytes, height
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), g.Timeout)
 	defer cancel()
+	response, err := g.ask(ctx, path, data, format.Height(height))
+	if err != nil {
+		return nil, err
+	}
+	return &results.ResultABCIQuery{Response: *response}, nil
+}
+
+func (g *gateway) ask(ctx context.Context, path string, data []byte, height format.Height) (*abcitypes.ResponseQuery, error) {
 	question := client.Query{Application: g.Application, Call: append([]byte(path+"?"), data...), Unproven: true}
-	answer, err := g.Network.Query(ctx, question, client.ReadOptions{Height: format.Height(height)})
+	answer, err := g.Network.Query(ctx, question, client.ReadOptions{Height: height})
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == apiv1.ErrorCode_ERROR_CODE_QUERY_REJECTED {
-		return &results.ResultABCIQuery{Response: abcitypes.ResponseQuery{Code: codeIn(refusal.Message), Log: refusal.Message, Height: int64(refusal.Height)}}, nil
+		return &abcitypes.ResponseQuery{Code: codeIn(refusal.Message), Log: refusal.Message, Height: int64(refusal.Height)}, nil
 	} else if err != nil {
 		return nil, err
 	}
-	return &results.ResultABCIQuery{Response: abcitypes.ResponseQuery{Value: answer.Value, Height: int64(answer.Height)}}, nil
+	return &abcitypes.ResponseQuery{Value: answer.Value, Height: int64(answer.Height)}, nil
 }
 
 // applicationCode finds the application's own code in the adapter's words for a rejection.
@@ -154,35 +159,29 @@ func codeIn(text string) uint32 {
 	return otherCode
 }
 
-// settle returns a transaction's result. Bytes that have applied are not sent again, or the rejection of
-// their copy would pass for their fate. It goes on if the caller hangs up, who may then look it up.
+// settle returns a transaction's result. The delivery goes on if that takes too long, or the caller hangs up.
 func (g *gateway) settle(ctx context.Context, tx types.Tx) (*results.ResultTx, error) {
-	hash := tx.Hash()
-	result, err, _ := g.sending.Do(string(hash), func() (any, error) {
-		if known, ok := g.settled.Get(string(hash)); ok && known.TxResult.IsOK() {
-			return known, nil
-		}
-		receipt, err := g.Submit(context.WithoutCancel(ctx), tx)
-		if err != nil {
-			return (*results.ResultTx)(nil), err
-		}
-		result := &results.ResultTx{Hash: hash, Height: int64(receipt.Height), Tx: tx}
-		if result.TxResult.Log = fmt.Sprintf("envelope %s: %s", receipt.ID, receipt.Outcome); receipt.Outcome.Status != format.Applied {
-			result.TxResult.Code = codeIn(receipt.Outcome.Reason)
-		}
-		g.settled.Add(string(hash), result)
-		return result, nil
-	})
-	return result.(*results.ResultTx), err
+	d, err := g.outbox.post(tx, g.send)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, g.Timeout)
+	defer cancel()
+	select {
+	case <-d.done:
+		return d.result, d.err
+	case <-ctx.Done():
+		return nil, d.unsettled()
+	}
 }
 
-// broadcast has the result by the time that it answers, but like CometBFT leaves that to a lookup.
 func (g *gateway) broadcast(c *rpc.Context, tx types.Tx) (*results.ResultBroadcastTx, error) {
 	result, err := g.settle(c.Context(), tx)
 	if err != nil {
 		return nil, err
 	}
-	return &results.ResultBroadcastTx{Hash: result.Hash}, nil
+	r := result.TxResult
+	return &results.ResultBroadcastTx{Hash: result.Hash, Code: r.Code, Codespace: r.Codespace, Log: r.Log}, nil
 }
 
 func (g *gateway) commit(c *rpc.Context, tx types.Tx) (*results.ResultBroadcastTxCommit, error) {
@@ -190,18 +189,19 @@ func (g *gateway) commit(c *rpc.Context, tx types.Tx) (*results.ResultBroadcastT
 	if err != nil {
 		return nil, err
 	}
-	return &results.ResultBroadcastTxCommit{TxResult: result.TxResult, Hash: result.Hash, Height: result.Height}, nil
+	r := result.TxResult
+	committed := &results.ResultBroadcastTxCommit{TxResult: r, Hash: result.Hash, Height: result.Height}
+	if result.Height == 0 {
+		committed.CheckTx = abcitypes.ResponseCheckTx{Code: r.Code, Codespace: r.Codespace, Log: r.Log}
+	}
+	return committed, nil
 }
 
-// lookUp fails for a transaction that it does not know, since that may have settled all the same.
 func (g *gateway) lookUp(_ *rpc.Context, hash []byte, prove bool) (*results.ResultTx, error) {
 	if prove {
 		return nil, errNoProofs
 	}
-	if result, ok := g.settled.Get(string(hash)); ok {
-		return result, nil
-	}
-	return nil, fmt.Errorf("the fate of %.32X is unknown: this gateway keeps only the last %d transactions that it has sent since it started", hash, keptResults)
+	return g.outbox.result(hash)
 }
 
 var byHash = regexp.MustCompile(`^\s*tx\.hash\s*=\s*'([[:xdigit:]]{64})'\s*$`)

@@ -9,7 +9,7 @@ import (
 
 // A page whose name comes to resolve to loopback is of the same origin as the gateway, and could read and spend as its member.
 func TestAGatewayOnLoopbackAnswersToNoOtherName(t *testing.T) {
-	gateway := httptest.NewServer(Handler(Config{}))
+	gateway := httptest.NewServer(Handler(t.Context(), Config{}))
 	defer gateway.Close()
 	for host, want := range map[string]int{
 		gateway.Listener.Addr().String(): http.StatusOK, "localhost:26658": http.StatusOK, "LocalHost": http.StatusOK, "[::1]:26658": http.StatusOK,

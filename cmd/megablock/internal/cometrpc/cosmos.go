@@ -1,0 +1,86 @@
+package cometrpc
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"tidewater.example/megablock/format"
+)
+
+// What the gateway knows of the Cosmos SDK. The fields are those of cosmos.tx.v1beta1.
+const (
+	bodyField, authInfoField = 1, 2 // of TxRaw
+	timeoutHeightField       = 3    // of TxBody
+	signerInfosField         = 1    // of AuthInfo
+	publicKeyField           = 1    // of SignerInfo
+
+	simulatePath      = "/app/simulate"
+	sdkCodespace      = "sdk"
+	codeTimeoutHeight = 30
+	codeWrongSequence = 32
+)
+
+// terms are what a transaction asks of its delivery. They are zero unless it is the Cosmos SDK's.
+type terms struct {
+	isCosmos bool
+	// signers are public keys. Nil means that they are not known, since an account may leave its key out.
+	signers []string
+	// lastHeight is the last that may order it, or zero if any may.
+	lastHeight format.Height
+}
+
+func termsOf(tx []byte) terms {
+	bodies, authInfos := messagesIn(tx, bodyField), messagesIn(tx, authInfoField)
+	if len(bodies) == 0 || len(authInfos) == 0 {
+		return terms{}
+	}
+	// Of a field that is given twice, protobuf takes the last.
+	signerInfos := messagesIn(authInfos[len(authInfos)-1], signerInfosField)
+	if len(signerInfos) == 0 {
+		return terms{}
+	}
+	t := terms{isCosmos: true}
+	for _, value := range fieldsIn(bodies[len(bodies)-1], timeoutHeightField, protowire.VarintType) {
+		height, _ := protowire.ConsumeVarint(value)
+		t.lastHeight = format.Height(height)
+	}
+	for _, info := range signerInfos {
+		keys := messagesIn(info, publicKeyField)
+		if len(keys) != 1 {
+			t.signers = nil
+			break
+		}
+		t.signers = append(t.signers, string(keys[0]))
+	}
+	return t
+}
+
+// mayShareSigner reports whether two transactions must keep their order.
+func (t terms) mayShareSigner(other terms) bool {
+	return t.signers == nil || other.signers == nil ||
+		slices.ContainsFunc(t.signers, func(key string) bool { return slices.Contains(other.signers, key) })
+}
+
+// fieldsIn returns the encoded values of one field, or none if the message is malformed.
+func fieldsIn(message []byte, number protowire.Number, kind protowire.Type) (values [][]byte) {
+	for len(message) > 0 {
+		n, k, size := protowire.ConsumeField(message)
+		if size < 0 {
+			return nil
+		}
+		if _, _, tag := protowire.ConsumeTag(message); n == number && k == kind {
+			values = append(values, message[tag:size])
+		}
+		message = message[size:]
+	}
+	return values
+}
+
+func messagesIn(message []byte, number protowire.Number) [][]byte {
+	values := fieldsIn(message, number, protowire.BytesType)
+	for i := range values {
+		values[i], _ = protowire.ConsumeBytes(values[i])
+	}
+	return values
+}

@@ -1,0 +1,112 @@
+package cometrpc
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	results "github.com/cometbft/cometbft/rpc/core/types"
+	"github.com/cometbft/cometbft/types"
+	lru "github.com/hashicorp/golang-lru/v2"
+)
+
+const (
+	// keptResults is how many of the latest transactions can be looked up.
+	keptResults = 10_000
+	// maxPending is how many transactions may await their fate.
+	maxPending = 1024
+)
+
+var errFull = errors.New("mempool is full: the transaction was not sent")
+
+// A delivery is a transaction on its way.
+type delivery struct {
+	hash string
+	terms
+
+	done chan struct{} // closed when the fields below are set
+	// result has no height if the transaction was refused, and so not sent.
+	result *results.ResultTx
+	err    error
+}
+
+// An outbox has the transactions whose fate is awaited, and the results of the latest that ran.
+type outbox struct {
+	mu      sync.Mutex
+	pending []*delivery                   // in the order of their arrival
+	settled *lru.Cache[string, *delivery] // by hash
+}
+
+func newOutbox() *outbox {
+	settled, _ := lru.New[string, *delivery](keptResults) // fails only for no room at all
+	return &outbox{settled: settled}
+}
+
+// post returns a transaction's delivery. If that is new, it has send called once every earlier one of the same signers is done.
+// Bytes that have applied, or still may, are not sent again, or the rejection of their copy would pass for their fate.
+func (o *outbox) post(tx types.Tx, send func(types.Tx, terms) (*results.ResultTx, error)) (*delivery, error) {
+	d := &delivery{hash: string(tx.Hash()), terms: termsOf(tx), done: make(chan struct{})}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if known, pending := o.findLocked(d.hash); pending || known != nil && known.result.TxResult.IsOK() {
+		return known, nil
+	}
+	if len(o.pending) == maxPending {
+		return nil, errFull
+	}
+	var earlier []chan struct{}
+	for _, other := range o.pending {
+		if d.mayShareSigner(other.terms) {
+			earlier = append(earlier, other.done)
+		}
+	}
+	o.pending = append(o.pending, d)
+	go func() {
+		for _, done := range earlier {
+			<-done
+		}
+		d.result, d.err = send(tx, d.terms)
+		o.finish(d)
+	}()
+	return d, nil
+}
+
+func (o *outbox) finish(d *delivery) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.pending = slices.DeleteFunc(o.pending, func(other *delivery) bool { return other == d })
+	switch {
+	case errors.Is(d.err, errUnknown): // An earlier rejection may no longer be the last word.
+		o.settled.Remove(d.hash)
+	case d.err == nil && d.result.Height != 0:
+		o.settled.Add(d.hash, d)
+	}
+	close(d.done)
+}
+
+func (o *outbox) findLocked(hash string) (_ *delivery, pending bool) {
+	if i := slices.IndexFunc(o.pending, func(d *delivery) bool { return d.hash == hash }); i >= 0 {
+		return o.pending[i], true
+	}
+	d, _ := o.settled.Get(hash)
+	return d, false
+}
+
+// result fails for a transaction that it does not know, since that may have settled all the same.
+func (o *outbox) result(hash []byte) (*results.ResultTx, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch d, pending := o.findLocked(string(hash)); {
+	case pending:
+		return nil, d.unsettled()
+	case d == nil:
+		return nil, fmt.Errorf("the fate of %.32X is %w: this gateway keeps only the last %d transactions that it has sent since it started", hash, errUnknown, keptResults)
+	default:
+		return d.result, nil
+	}
+}
+
+func (d *delivery) unsettled() error {
+	return fmt.Errorf("%X has no receipt yet, and may still apply: look it up later, or broadcast the same bytes again", d.hash)
+}

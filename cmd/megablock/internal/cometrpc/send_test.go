@@ -1,0 +1,301 @@
+package cometrpc
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/must"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+const (
+	interval = 100 * time.Millisecond
+	patience = 30 * time.Second
+)
+
+type payment struct {
+	account    string
+	sequence   int
+	lastHeight format.Height
+	hidesKey   bool
+	memo       string
+}
+
+// A chain stands for a network with a Cosmos SDK application, in fake time.
+type chain struct {
+	t       *testing.T
+	gateway http.Handler
+	began   time.Time
+	// delay is how long a payment's envelope takes to be ordered.
+	delay func(payment) time.Duration
+
+	mu        sync.Mutex
+	payments  map[string]payment // by their bytes
+	sequences map[string]int
+	poor      bool // nobody can pay a fee
+	published []payment
+	applied   []payment
+	receipts  map[format.ID]*client.Receipt
+}
+
+func onChain(t *testing.T, test func(*chain)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &chain{t: t, began: time.Now(), payments: map[string]payment{}, sequences: map[string]int{}, receipts: map[format.ID]*client.Receipt{}}
+		c.delay = func(payment) time.Duration { return 3 * interval }
+		c.gateway = Handler(t.Context(), Config{Network: c, Submit: c.submit, Timeout: patience})
+		test(c)
+	})
+}
+
+func (c *chain) height() format.Height { return format.Height(time.Since(c.began)/interval) + 1 }
+
+func field(number protowire.Number, value []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), value)
+}
+
+func number(number protowire.Number, value uint64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(nil, number, protowire.VarintType), value)
+}
+
+func (c *chain) sign(p payment) types.Tx {
+	signer := number(3, uint64(p.sequence))
+	if !p.hidesKey {
+		signer = append(field(1, []byte(p.account)), signer...)
+	}
+	tx := slices.Concat(field(1, append(field(2, []byte(p.memo)), number(3, uint64(p.lastHeight))...)), field(2, field(1, signer)), field(3, []byte(p.account)))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.payments[string(tx)] = p
+	return tx
+}
+
+// run is the application. The lock is held.
+func (c *chain) run(p payment) format.Outcome {
+	c.published = append(c.published, p)
+	switch {
+	case p.sequence != c.sequences[p.account]:
+		return format.Outcome{Status: format.Rejected, Code: "abci_32", Reason: "the application returned code 32"}
+	case c.poor:
+		return format.Outcome{Status: format.Rejected, Code: "abci_5", Reason: "the application returned code 5"}
+	}
+	c.sequences[p.account]++
+	c.applied = append(c.applied, p)
+	return format.Outcome{Status: format.Applied}
+}
+
+func (c *chain) submit(ctx context.Context, call []byte, last format.Height) (*client.Receipt, error) {
+	expiry := c.height() + 1000
+	if last != 0 {
+		expiry = min(expiry, last)
+	}
+	c.mu.Lock()
+	p := c.payments[string(call)]
+	c.mu.Unlock()
+	id, settled := format.ID(format.Sum(fmt.Append(nil, call, time.Now()))), make(chan *client.Receipt, 1)
+	binary.BigEndian.PutUint64(id[:], uint64(expiry))
+	time.AfterFunc(c.delay(p), func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.height() <= expiry {
+			c.receipts[id] = &client.Receipt{Receipt: format.Receipt{ID: id, Height: c.height(), Outcome: c.run(p)}}
+			settled <- c.receipts[id]
+		}
+	})
+	select {
+	case receipt := <-settled:
+		return receipt, nil
+	case <-ctx.Done():
+		return nil, &client.SubmitError{ID: id, Err: ctx.Err()}
+	}
+}
+
+func (c *chain) Roots(context.Context, client.ReadOptions) (*client.Certificate, error) {
+	return &client.Certificate{Manifest: &format.Manifest{Height: c.height()}}, nil
+}
+
+func (c *chain) Query(_ context.Context, q client.Query, _ client.ReadOptions) (*client.Answer, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p := c.payments[strings.TrimPrefix(string(q.Call), "/app/simulate?")]; p.sequence != c.sequences[p.account] {
+		return nil, &client.Error{Code: apiv1.ErrorCode_ERROR_CODE_QUERY_REJECTED, Message: `code 32: "account sequence mismatch"`}
+	}
+	return new(client.Answer), nil
+}
+
+func (c *chain) Lookup(_ context.Context, id format.ID, _ client.ReadOptions) (*client.Fate, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if receipt := c.receipts[id]; receipt != nil {
+		return &client.Fate{State: client.Final, Receipt: receipt, Height: receipt.Height, Certain: true}, nil
+	}
+	return &client.Fate{State: client.Unknown, Height: c.height(), Certain: true}, nil
+}
+
+// call returns "code N", or the text of the error.
+func (c *chain) call(method, parameter string, value []byte) string {
+	request := must.Get(json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": map[string][]byte{parameter: value}}))
+	recorder := httptest.NewRecorder()
+	c.gateway.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(request)))
+	var reply struct {
+		Error  *struct{ Data string }
+		Result struct {
+			Code     int
+			TxResult struct{ Code int } `json:"tx_result"`
+		}
+	}
+	if err := json.Unmarshal(recorder.Body.Bytes(), &reply); err != nil {
+		return err.Error()
+	} else if reply.Error != nil {
+		return reply.Error.Data
+	}
+	return fmt.Sprint("code ", max(reply.Result.Code, reply.Result.TxResult.Code))
+}
+
+func (c *chain) want(what, got, want string) {
+	c.t.Helper()
+	if strings.HasPrefix(want, "code") && got != want || !strings.Contains(got, want) {
+		c.t.Errorf("%s gives %q, not %q", what, got, want)
+	}
+}
+
+func (c *chain) broadcast(tx types.Tx, want string) {
+	c.t.Helper()
+	c.want("a broadcast", c.call("broadcast_tx_commit", "tx", tx), want)
+}
+
+func (c *chain) lookUp(tx types.Tx, want string) {
+	c.t.Helper()
+	c.want("a lookup", c.call("tx", "hash", tx.Hash()), want)
+}
+
+func TestAnAccountsTransactionsKeepTheirOrder(t *testing.T) {
+	onChain(t, func(c *chain) {
+		c.delay = func(p payment) time.Duration { return time.Duration(5-p.sequence%4) * interval }
+		var callers sync.WaitGroup
+		for sequence := range 40 {
+			tx := c.sign(payment{account: "alice", sequence: sequence, hidesKey: sequence%7 == 1})
+			callers.Go(func() { c.broadcast(tx, "code 0") })
+			time.Sleep(10 * time.Millisecond)
+		}
+		callers.Wait()
+	})
+}
+
+func TestAnAccountWaitsForNoOther(t *testing.T) {
+	onChain(t, func(c *chain) {
+		c.delay = func(p payment) time.Duration { return map[string]time.Duration{"alice": 3 * patience}[p.account] }
+		c.broadcast(c.sign(payment{account: "alice"}), "may still apply")
+		c.broadcast(c.sign(payment{account: "bob"}), "code 0")
+	})
+}
+
+func TestALateResultIsLearned(t *testing.T) {
+	onChain(t, func(c *chain) {
+		c.delay = func(p payment) time.Duration { return map[int]time.Duration{0: 5 * patience / 2}[p.sequence] }
+		first, second := c.sign(payment{account: "alice"}), c.sign(payment{account: "alice", sequence: 1})
+		c.broadcast(first, "may still apply")
+		c.lookUp(first, "may still apply")
+		c.broadcast(first, "may still apply")
+		c.broadcast(second, "code 0")
+		c.lookUp(first, "code 0")
+		c.broadcast(first, "code 0")
+		if len(c.published) != 2 {
+			t.Errorf("two payments took the envelopes %v", c.published)
+		}
+	})
+}
+
+func TestALostEnvelopeHoldsUpItsAccountOnlyUntilItExpires(t *testing.T) {
+	onChain(t, func(c *chain) {
+		c.delay = func(p payment) time.Duration { return map[string]time.Duration{"lost": time.Hour}[p.memo] }
+		c.broadcast(c.sign(payment{account: "alice", memo: "lost"}), "may still apply")
+		time.Sleep(1000 * interval)
+		c.broadcast(c.sign(payment{account: "alice"}), "code 0")
+	})
+}
+
+func TestEveryBroadcastGivesTheCode(t *testing.T) {
+	onChain(t, func(c *chain) {
+		c.poor = true
+		for _, method := range []string{"broadcast_tx_sync", "broadcast_tx_async", "broadcast_tx_commit"} {
+			c.want(method, c.call(method, "tx", c.sign(payment{account: "alice"})), "code 5")
+			c.want(method, c.call(method, "tx", c.sign(payment{account: "alice", sequence: 1})), "code 32")
+		}
+	})
+}
+
+func TestAnEarlySequenceIsNotPublished(t *testing.T) {
+	onChain(t, func(c *chain) {
+		if c.broadcast(c.sign(payment{account: "alice", sequence: 1}), "code 32"); len(c.published) > 0 {
+			t.Error("a payment that has failed is public, and anyone can have it applied once its sequence comes")
+		}
+	})
+}
+
+func TestBytesThatAppliedInAnotherEnvelopeAreNotCalledFailed(t *testing.T) {
+	onChain(t, func(c *chain) {
+		p := payment{account: "alice"}
+		time.AfterFunc(interval, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.run(p)
+		})
+		c.broadcast(c.sign(p), "is unknown")
+		c.lookUp(c.sign(p), "is unknown")
+	})
+}
+
+func TestNoHeightAfterTheTimeoutOrdersATransaction(t *testing.T) {
+	onChain(t, func(c *chain) {
+		c.broadcast(c.sign(payment{account: "alice", lastHeight: c.height()}), "code 30")
+		c.broadcast(c.sign(payment{account: "bob", lastHeight: c.height() + 3}), "code 0")
+		late := c.sign(payment{account: "carol", lastHeight: c.height() + 2})
+		if got := c.call("broadcast_tx_commit", "tx", late); got == "code 0" || len(c.applied) != 1 {
+			t.Errorf("one that takes too long gives %q, and these have applied: %v", got, c.applied)
+		}
+	})
+}
+
+func TestOnlySoManyTransactionsWait(t *testing.T) {
+	onChain(t, func(c *chain) {
+		var callers sync.WaitGroup
+		for account := range maxPending {
+			callers.Go(func() { c.broadcast(c.sign(payment{account: fmt.Sprint(account)}), "code 0") })
+		}
+		synctest.Wait()
+		c.broadcast(c.sign(payment{account: "alice"}), "was not sent")
+		callers.Wait()
+		c.broadcast(c.sign(payment{account: "alice"}), "code 0")
+	})
+}
+
+func TestARejectedTransactionThatAStrangerHasAppliedIsNotCalledFailed(t *testing.T) {
+	bug := knownbug.Expect(t, "comet-rpc reports the rejection of its own envelope after the same bytes have applied in another")
+	onChain(t, func(c *chain) {
+		p := payment{account: "alice"}
+		c.poor = true
+		c.broadcast(c.sign(p), "code 5")
+		c.poor = false
+		c.run(p)
+		if got := c.call("tx", "hash", c.sign(p).Hash()); got == "code 5" {
+			bug.Errorf("it has applied, and a lookup gives %s", got)
+		}
+	})
+}

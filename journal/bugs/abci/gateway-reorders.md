@@ -1,0 +1,21 @@
+# `comet-rpc` reordered an account's transactions, and published those that then failed
+
+**Found by** a model-run test of outside programs at 5083a1bd (outside-14).
+
+**How it showed.** Of 40 payments with rising sequences, up to 39 failed with code 32. The payee could take the first of them from the history, and have it applied.
+
+**Cause.** Each broadcast made its own `Submit`, which the client spreads over the validators' lanes.
+
+**Fix.** A transaction is sent only when every earlier one that may share a signer has a receipt, or has lapsed. The signers come from the SDK's `AuthInfo`. Where they cannot be read, it waits for all.
+The gateway then has the application simulate it, and refuses a wrong sequence without sending it, as CheckTx would.
+
+**What was rejected.** One lane keeps the order only until a hedge, a retry or that validator's failure. One queue for all accounts would bound the whole gateway to a few transactions a second.
+
+**Cost.** An account settles one transaction for each receipt's wait, and each transaction costs one more query.
+
+**Still open.** A transaction that is rejected without spending its sequence is public, and may apply in another's envelope (K60). Only hashes in the adapter's certified state could tell the gateway.
+Until then a receipt with code 32 is reported as unknown. `TestARejectedTransactionThatAStrangerHasAppliedIsNotCalledFailed` is expected to fail.
+
+The gateway also listens only on loopback now, since it reads and spends as its member for any caller (K72).
+
+**Tests.** `TestAnAccountsTransactionsKeepTheirOrder`, `TestAnAccountWaitsForNoOther`, `TestAnEarlySequenceIsNotPublished`, `TestBytesThatAppliedInAnotherEnvelopeAreNotCalledFailed`.
