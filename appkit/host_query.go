@@ -15,8 +15,9 @@ const maxProofBytes = 2 << 20
 
 // Query reads a key, or runs a named query, at a committed height.
 func (h *Host) Query(ctx context.Context, request protocol.QueryRequest) (protocol.QueryResponse, error) {
-	if len(request.Key) == 0 && len(request.Keys) == 0 && request.Height < h.rulesFrom {
-		return protocol.QueryResponse{}, fmt.Errorf("%w: an earlier release had the rules of that height", protocol.ErrHeightNotKept)
+	program := protocol.Info{RulesFrom: h.rulesFrom, OldestRules: h.app.OldestRules, NewestRules: h.app.newestRules()}
+	if err := program.CheckQuery(request); err != nil {
+		return protocol.QueryResponse{}, err
 	}
 	reader, release, err := h.store.Read(request.Height)
 	if err != nil {

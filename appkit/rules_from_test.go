@@ -32,3 +32,20 @@ func TestANamedQueryIsNotAnsweredByLaterRules(t *testing.T) {
 		}
 	}
 }
+
+func TestANamedQueryIsAnsweredOnlyUnderRulesThatTheProgramHas(t *testing.T) {
+	app := appkit.App{
+		Name: "loans", OldestRules: 2, Rules: 3, Run: appkit.Methods{}.Run,
+		Query: appkit.Queries{"fee": appkit.Answer(func(*appkit.Query, struct{}) (uint64, error) { return 5, nil })}.Run,
+	}
+	host := must.Get(appkit.Open(app, appkit.Options{Genesis: &genesis.Genesis{Network: "test", Applications: []genesis.Application{{Name: app.Name}}}}))
+	defer host.Close()
+	for rules, want := range []error{protocol.ErrHeightNotKept, protocol.ErrHeightNotKept, nil, nil, protocol.ErrUnavailable} {
+		if _, err := host.Query(t.Context(), protocol.QueryRequest{Rules: uint64(rules), Call: format.EncodeCall("fee")}); !errors.Is(err, want) {
+			t.Errorf("a named query under rules %d: %v", rules, err)
+		}
+		if _, err := host.Query(t.Context(), protocol.QueryRequest{Rules: uint64(rules), Key: []byte("fee")}); err != nil {
+			t.Errorf("a key under rules %d: %v", rules, err)
+		}
+	}
+}

@@ -255,7 +255,7 @@ func (n *Network) Get(app string, key []byte) []byte {
 
 func (n *Network) query(name string, request protocol.QueryRequest) ([]byte, error) {
 	app := n.apps[n.part(name)]
-	request.Height, request.Time = app.height, n.now.UnixMilli()
+	request.Height, request.Time, request.Rules = app.height, n.now.UnixMilli(), app.rules
 	response, err := app.Query(context.Background(), request)
 	return response.Value, err
 }

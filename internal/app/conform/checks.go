@@ -114,7 +114,7 @@ func checkGarbage(t *trial) {
 	t.same(b.execute(t.request(b.began.Version, 1, items)), got, "a second copy")
 	a.commit(got.Version, 1)
 	for _, question := range garbage[1:] {
-		_, err := a.app.Query(t.ctx, protocol.QueryRequest{Height: 1, Time: t.timeOf(1), Call: question[:min(len(question), 1<<10)]})
+		_, err := a.app.Query(t.ctx, protocol.QueryRequest{Height: 1, Time: t.timeOf(1), Rules: t.rules, Call: question[:min(len(question), 1<<10)]})
 		t.require(err == nil || errors.Is(err, protocol.ErrBadQuery), "a meaningless query is a fault: %v", err)
 	}
 	a.advance(2)

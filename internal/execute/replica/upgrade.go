@@ -79,18 +79,19 @@ func (p refusing) Info(ctx context.Context) (protocol.Info, error) {
 	return info, err
 }
 
-// checkRules fails if all the work that is left for a copy has rules which its program lacks.
-func (r *Replica) checkRules(info protocol.Info) error {
+// checkRules fails if all the work that is left for a copy at a height has rules which its program lacks.
+// Only the driver sets the program, so it may read that without the lock.
+func (r *Replica) checkRules(height format.Height) error {
 	book := r.history.Book()
-	from, lacking := book.FirstWith(r.Part, info.NewestRules+1)
-	if !lacking || info.Height+1 < from {
+	from, lacking := book.FirstWith(r.Part, r.program.NewestRules+1)
+	if !lacking || height+1 < from {
 		return nil
 	}
 	// Only this program can run what was ordered before, for an application that has one program at a time.
-	if queued, _ := r.queuedBelow(from, info.Height); queued && r.SinglesOnly {
+	if queued, _ := r.queuedBelow(from, height); queued && r.SinglesOnly {
 		return nil
 	}
-	return fmt.Errorf("the charter asks for rules %d, and its program has only %d: replace that", book.At(info.Height+1).Tenant(r.Part).Rules, info.NewestRules)
+	return r.program.CheckRules(book.At(height + 1).Tenant(r.Part).Rules)
 }
 
 // outgrows reports whether a task needs the next program, of an application that has one at a time. The lock is held.

@@ -1,0 +1,23 @@
+package protocol
+
+import "fmt"
+
+// CheckRules fails with [ErrUnavailable] if some rules are newer than the program's.
+func (i Info) CheckRules(rules uint64) error {
+	if rules > i.NewestRules {
+		return fmt.Errorf("%w: the charter asks for rules %d, and its program has only %d: replace that", ErrUnavailable, rules, i.NewestRules)
+	}
+	return nil
+}
+
+// CheckQuery refuses a named query that the program would compute by other rules than its height had.
+// A key reads the same under all rules.
+func (i Info) CheckQuery(q QueryRequest) error {
+	switch {
+	case len(q.Key) > 0 || len(q.Keys) > 0:
+		return nil
+	case q.Height < i.RulesFrom || q.Rules < i.OldestRules:
+		return fmt.Errorf("%w: an earlier release had the rules of that height", ErrHeightNotKept)
+	}
+	return i.CheckRules(q.Rules)
+}
