@@ -23,6 +23,7 @@ func (e *TurnedAwayError) Error() string { return e.Outcome.String() }
 func (x *Executor) Admit(txs []*format.Tx) []error {
 	errs := make([]error, len(txs))
 	unready := x.unready(x.source.Newest(), false)
+	chainTime, now := x.current().time, time.Now()
 	x.stateMu.RLock()
 	defer x.stateMu.RUnlock()
 	for i, tx := range txs {
@@ -37,11 +38,23 @@ func (x *Executor) Admit(txs []*format.Tx) []error {
 			errs[i] = ErrTooEarly
 		case x.state.Has(tx.ID):
 			errs[i] = ErrOrdered
+		case onlySeemsTimely(tx, chainTime, now):
+			errs[i] = ErrCatchingUp
 		default:
 			errs[i] = x.findRoom(tx)
 		}
 	}
 	return errs
+}
+
+// onlySeemsTimely reports whether a transaction's last moment has passed, and the chain's time has yet to show that.
+// Once it does, the transaction is admitted, and gets the receipt of its rejection.
+func onlySeemsTimely(tx *format.Tx, chainTime int64, now time.Time) bool {
+	if tx.IsPlain() {
+		return false
+	}
+	s := tx.Sections()
+	return s.HasTimes() && chainTime <= s.NotAfter && s.NotAfter < now.UnixMilli()
 }
 
 // Orderable reports whether a transaction has neither been ordered nor expired.

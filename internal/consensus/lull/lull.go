@@ -1,0 +1,116 @@
+// Package lull keeps work from being ordered at a time from before a pause of the chain.
+//
+// A megablock's time is the median of the precommits two heights below it, so the first heights after
+// a pause are dated before it. A validator proposes and accepts no new work in those. This changes
+// only what it votes for, and never a result.
+package lull
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/consensus/engine/contract"
+)
+
+const (
+	// leastPause and two block intervals make the shortest wait for a height that counts as a pause.
+	leastPause = 5 * time.Second
+	// staleHeights counts the height that was open and the next, whose times were fixed before the
+	// pause, and a third, since most precommits of the open one may be from before it too.
+	staleHeights = 3
+	// calmHeights is after how many heights without a long wait the network no longer counts as slow.
+	calmHeights = 16
+)
+
+// A watch knows which heights follow a pause. It is pure.
+type watch struct {
+	least time.Duration
+	// patience is the wait that counts as a pause now. Each pause doubles it, or a
+	// network whose every height is slow would never order anything.
+	patience time.Duration
+
+	height  format.Height // the highest that it was told of
+	since   time.Time     // when that was, or the last pause
+	slow    format.Height // the last that took longer than least
+	through format.Height // the last whose time may be stale
+	waited  bool          // for those heights; otherwise the node has only just started
+}
+
+// note is told of each height that is being built or judged.
+func (w *watch) note(height format.Height, now time.Time) {
+	if w.since.IsZero() {
+		w.since, w.through = now, height+staleHeights-1
+	}
+	wait := now.Sub(w.since)
+	if height > w.height {
+		w.height, w.since = height, now
+	}
+	if w.patience == 0 || w.height > w.slow+calmHeights {
+		w.patience = w.least
+	}
+	if wait > w.least {
+		w.slow = w.height
+	}
+	if wait > w.patience {
+		through := w.height + staleHeights - 1
+		if through > w.through {
+			w.patience *= 2
+		}
+		w.through, w.since, w.waited = through, now, true
+	}
+}
+
+// Guard returns a chain that orders nothing in the heights after a start, or after a long wait for a decision.
+func Guard(chain contract.Chain, blockInterval time.Duration) contract.Chain {
+	return &guard{Chain: chain, watch: watch{least: leastPause + 2*blockInterval}, wall: time.Now}
+}
+
+type guard struct {
+	contract.Chain
+	wall func() time.Time
+
+	mu    sync.Mutex
+	watch watch
+}
+
+// judge reports whether this validator refuses new work in a round, and whether it proposes none.
+//
+// Its wall clock can only spare a height, so a wrong one cannot stop the ordering. A proposer that has
+// waited does not ask its clock, since a voter with a fast one may be needed for the quorum.
+func (g *guard) judge(round contract.Round) (refuses, idles bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.watch.note(round.Height, time.Now()); round.Height > g.watch.through {
+		return false, false
+	}
+	looksStale := g.wall().Sub(time.UnixMilli(round.Time)) > g.watch.least
+	return looksStale, looksStale || g.watch.waited
+}
+
+func (g *guard) Propose(ctx context.Context, round contract.Round) ([]byte, error) {
+	_, round.Idle = g.judge(round)
+	return g.Chain.Propose(ctx, round)
+}
+
+// Verify spares a block with a polka: validators may be locked on it, and a quorum has found it timely.
+func (g *guard) Verify(ctx context.Context, round contract.Round, manifest []byte) bool {
+	if refuses, _ := g.judge(round); refuses && !round.Polka {
+		if m, err := format.ParseManifest(manifest); err != nil || len(m.Cut) > 0 || m.Transcript != (format.Hash{}) {
+			return false
+		}
+	}
+	return g.Chain.Verify(ctx, round, manifest)
+}
+
+// LeftOut blames no proposer for a height that was to be empty.
+func (g *guard) LeftOut(height format.Height) time.Time {
+	g.mu.Lock()
+	through := g.watch.through
+	g.mu.Unlock()
+	if height <= through {
+		return time.Time{}
+	}
+	return g.Chain.LeftOut(height)
+}
