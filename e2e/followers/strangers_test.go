@@ -1,6 +1,7 @@
 package followers
 
 import (
+	"context"
 	"crypto/sha256"
 	"net/http"
 	"os"
@@ -10,7 +11,6 @@ import (
 
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/relay/pass"
@@ -84,7 +84,6 @@ func TestARestoredFollowerWithAPassServesNoStranger(t *testing.T) {
 }
 
 func TestARemovedMembersFollowerSubmitsNothing(t *testing.T) {
-	bug := knownbug.Expect(t, "a pass outlasts its member")
 	n, validators, followers := unlisted(t, 1, 1)
 	v, f := validators[0], followers[0]
 	admit(v, "bank")
@@ -97,10 +96,62 @@ func TestARemovedMembersFollowerSubmitsNothing(t *testing.T) {
 	Check(t, err)
 	admit(v, "another")
 	Await(t, "the member to be removed", func() bool { return fetchGenesis(v, "bank") == http.StatusUnauthorized })
-	time.Sleep(time.Second) // Its seat has been renewed since.
-	if receipt, err := c.Submit(Patient(t), Tip()); err == nil {
-		bug.Errorf("its payment has settled at height %d", receipt.Height)
+	Await(t, "its follower to lose its seat", func() bool { return seated(v) == 0 })
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if receipt, err := c.Submit(ctx, Tip()); err == nil {
+		t.Errorf("its payment has settled at height %d", receipt.Height)
 	}
+	admit(v, "bank")
+	_, err = c.Submit(Patient(t), Tip())
+	Check(t, err)
+}
+
+// Only the validator that serves anyone lists the first follower.
+func TestOneValidatorOpensNoFollower(t *testing.T) {
+	n, validators, followers := unlisted(t, 4, 2)
+	open, listed, withPass := validators[0], followers[0], followers[1]
+	for _, v := range validators[1:] {
+		admit(v, "bank")
+	}
+	open.Configure(func(c *config.Config) {
+		c.Mesh.Followers = []format.Address{format.AddressOf(listed.Key(listed.Home.NodeKeyFile()))}
+	})
+	givePass(open, withPass, time.Now().Add(pass.Life))
+	Start(n.Nodes...)
+	answers := func(f *Node) (status int) {
+		if status = fetchGenesis(f, ""); status == http.StatusOK {
+			t.Fatalf("%s serves a stranger", f.Name)
+		}
+		return status
+	}
+	for _, f := range followers {
+		Await(t, "a follower to refuse strangers", func() bool { return answers(f) == http.StatusUnauthorized })
+	}
+
+	Await(t, "the listed one to have history", func() bool { return strings.Contains(listed.Logs(), "the node is ready") })
+	StopCleanly(listed, open)
+	Check(t, os.Remove(listed.Home.NetworkMark()))
+	Start(listed)
+	Await(t, "it to answer, restored and cut off", func() bool { return answers(listed) != 0 })
+
+	Start(open)
+	validators[1].Configure(func(c *config.Config) { c.API.Members = nil })
+	for _, f := range followers {
+		Await(t, "half of the power to open a follower", func() bool {
+			Check(t, os.RemoveAll(validators[1].Home.MembersMark()))
+			return fetchGenesis(f, "") == http.StatusOK
+		})
+	}
+}
+
+func TestAFollowerWithAPassMayAlsoBeListed(t *testing.T) {
+	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 0)
+	v, f := n.Nodes[0], n.Nodes[1]
+	givePass(v, f, time.Now().Add(pass.Life))
+	Start(v, f)
+	AwaitReady(f)
+	(&Books{Network: n}).Pay(n.Connect(f))
 }
 
 // Otherwise a validator's connections would grow with the followers that start.

@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/door"
+	relaypass "tidewater.example/megablock/internal/relay/pass"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
@@ -34,7 +35,7 @@ const (
 	Served           Strangers = iota
 	Refused                    // by this node's own choice
 	RefusedByNetwork           // since the validators that it follows serve only members
-	Undecided                  // until it hears from a validator; meanwhile they get its status
+	Undecided                  // until it hears from the validators; meanwhile they get its status
 )
 
 // An Audience is whom the API serves. The zero value is anyone. If there are
@@ -127,6 +128,16 @@ func (s *Server) SetAudience(a Audience) {
 // ServesAnyone reports whether strangers are served.
 func (s *Server) ServesAnyone() bool { return s.members.Load().strangers == Served }
 
+// HasMember reports whether a member is listed under the name that a pass gives it.
+func (s *Server) HasMember(name string) bool {
+	for listed := range s.members.Load().hosts {
+		if relaypass.Name(listed) == name {
+			return true
+		}
+	}
+	return false
+}
+
 // owner returns the pass of the credential that was presented, or nil. It takes as long whichever matches.
 func owner(credentials []credential, presented []byte) (p *pass) {
 	hash := sha256.Sum256(presented)
@@ -209,7 +220,7 @@ func (s Strangers) refusal(c *call) error {
 	case c.terms.public, s == Undecided && c.request.URL.Path == apiv1connect.NodeServiceGetStatusProcedure:
 		return nil
 	case s == Undecided:
-		return errCatchingUp
+		return errUndecided
 	case s == RefusedByNetwork:
 		return errClosedNetwork
 	}

@@ -79,6 +79,7 @@ var (
 	errInternal      = refuse(apiv1.ErrorCode_ERROR_CODE_INTERNAL, "this node has a fault, which it has logged; use another")
 	errDiskLow       = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "%v; use another", lane.ErrDiskLow)
 	errSteppingOut   = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "%v; use another", lane.ErrSteppingOut)
+	errUndecided     = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this follower has yet to hear whether its network serves strangers; use another, or its operator can set api.members or api.serve_anyone")
 	errClosedNetwork = refuse(apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER, "this network serves only its members, and this follower lists none: its operator can set api.members or api.serve_anyone")
 )
 

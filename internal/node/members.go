@@ -13,6 +13,7 @@ import (
 	"tidewater.example/megablock/internal/api/openness"
 	"tidewater.example/megablock/internal/base/wholefile"
 	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/relay"
 )
 
 const membersMark = "This node serves only members. While this file is here, it will not start without any.\n"
@@ -87,15 +88,15 @@ func (n *node) guard(server *api.Server) {
 	d := &doorman{terms: terms{config: n.config.API}, server: server}
 	if n.isValidator() {
 		openness.Answer(n.network, server.ServesAnyone)
+		n.relay.SpeakFor(server)
 	} else {
 		d.terms.network = n.recallNetwork()
-		openness.Answer(n.network, func() bool { // for the followers that it feeds
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			return d.terms.network == api.Served
-		})
+		surveys := []openness.Survey{openness.Direct(n.network), relay.Survey(n.network, n.genesis.Hash())}
+		if n.pass != nil {
+			surveys = surveys[1:]
+		}
 		n.add("openness", func(ctx context.Context) error {
-			return openness.Follow(ctx, n.network, n.book.Slots(), func(open bool) error { return n.noteNetwork(d, open) })
+			return openness.Follow(ctx, n.book.Now, func(open bool) error { return n.noteNetwork(d, open) }, surveys...)
 		})
 	}
 	server.SetAudience(d.terms.audience())
@@ -103,15 +104,13 @@ func (n *node) guard(server *api.Server) {
 	n.add("reload", func(ctx context.Context) error { return n.reload(ctx, d) })
 }
 
-// recallNetwork returns what a follower goes by until a validator answers. One that has history and
-// no mark ran before there were marks, and may be all that is left of its network, so it does not wait.
-// Passes came after marks, and only from validators that have members.
+// recallNetwork returns what a follower goes by until the validators answer. A mark that is missing or
+// damaged says nothing, whatever history the node has: a restored home looks the same as an old one.
 func (n *node) recallNetwork() api.Strangers {
-	mark, _ := os.ReadFile(n.home.NetworkMark())
-	switch height, _ := n.history.Last(); {
-	case string(mark) == networkMarks[false]:
+	switch mark, _ := os.ReadFile(n.home.NetworkMark()); string(mark) {
+	case networkMarks[false]:
 		return api.RefusedByNetwork
-	case string(mark) == networkMarks[true] || height > 0 && n.pass == nil:
+	case networkMarks[true]:
 		return api.Served
 	}
 	return api.Undecided

@@ -34,6 +34,7 @@ type desk struct {
 
 type seat struct {
 	*pass.Pass
+	only    bool // its follower says that it has no other source
 	renewed time.Time
 	linked  bool // it was renewed over a link that was up, and so ends with that
 }
@@ -46,29 +47,71 @@ func (d *desk) expire(now time.Time) {
 	maps.DeleteFunc(d.seats, func(peer mesh.Peer, s seat) bool { return now.Sub(s.renewed) > seatLife || s.linked && !d.up(peer) })
 }
 
-// seat gives a follower a seat or renews it, and reports whether it has one. Those that feed no others get
-// half of the seats at most, or they could take all that there are.
-func (d *desk) seat(peer mesh.Peer, p *pass.Pass, now time.Time) bool {
+// seat gives a follower a seat or renews it, and reports whether it has one.
+func (d *desk) seat(peer mesh.Peer, wanted seat, now time.Time) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.expire(now)
-	_, has := d.seats[peer]
-	if !has {
-		ends, fellows := 0, 0
-		for _, s := range d.seats {
-			if s.Address == "" {
-				ends++
-			}
-			if s.Member == p.Member {
-				fellows++
-			}
-		}
-		if len(d.seats) == d.room || fellows == d.perMember || p.Address == "" && ends == d.room/2 {
+	_, had := d.seats[peer]
+	delete(d.seats, peer) // It may come with another member's pass.
+	if d.count(func(s seat) bool { return s.Member == wanted.Member }) >= d.perMember {
+		return false
+	}
+	if len(d.seats) >= d.room {
+		loser, found := d.yielder(wanted)
+		if !found {
 			return false
 		}
+		delete(d.seats, loser)
 	}
-	d.seats[peer] = seat{p, now, has && d.up(peer)}
+	wanted.renewed, wanted.linked = now, had && d.up(peer)
+	d.seats[peer] = wanted
 	return true
+}
+
+// yielder returns who must leave a full desk for a newcomer, if anyone must.
+func (d *desk) yielder(newcomer seat) (_ mesh.Peer, found bool) {
+	ends, held := d.count(seat.isEnd), map[string]int{}
+	for _, s := range d.seats {
+		held[s.Member]++
+	}
+	yields := func(s seat) bool {
+		switch {
+		case s.isEnd() && !newcomer.isEnd() && ends > d.room/2: // Beyond half, ends have only borrowed their seats.
+			return true
+		case newcomer.isEnd() && !s.isEnd() && ends >= d.room/2:
+			return false
+		case held[s.Member] > held[newcomer.Member]+1:
+			return true
+		}
+		return newcomer.only && !s.only && ends == d.room // There is nobody to refer it to.
+	}
+	for _, only := range []bool{false, true} {
+		for _, peer := range slices.Sorted(maps.Keys(d.seats)) {
+			if s := d.seats[peer]; s.only == only && yields(s) {
+				return peer, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// isEnd reports whether the seat's follower feeds no others.
+func (s seat) isEnd() bool { return s.Address == "" }
+
+func (d *desk) count(counts func(seat) bool) (seats int) {
+	for _, s := range d.seats {
+		if counts(s) {
+			seats++
+		}
+	}
+	return seats
+}
+
+func (d *desk) unseat(peer mesh.Peer) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.seats, peer)
 }
 
 func (d *desk) holds(peer mesh.Peer, now time.Time) bool {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/mesh"
@@ -141,8 +142,8 @@ func (r *Relay) sign(hash format.Hash) (word, error) {
 	if !r.heights.Greeted() {
 		return word{}, errors.New("this validator has yet to hear where the network is")
 	}
-	w := word{slot: int(r.Self()), newest: r.heights.Newest()}
-	copy(w.signature[:], ed25519.Sign(r.config.Key(), witnessed(r.network, hash, w.newest)))
+	w := word{slot: int(r.Self()), newest: r.heights.Newest(), open: r.audience.ServesAnyone()}
+	copy(w.signature[:], ed25519.Sign(r.config.Key(), witnessed(r.network, hash, w.newest, w.open)))
 	return w, nil
 }
 
@@ -184,6 +185,39 @@ func (r *Relay) canvass(ctx context.Context, hash format.Hash) (stamp, error) {
 			slices.SortFunc(known, func(a, b word) int { return a.slot - b.slot })
 			return stamp{words: known}, nil
 		}
+	}
+}
+
+// Survey returns a function by which any follower learns, by slot, whether the validators of some quorum serve anyone.
+// It asks the nodes that it reaches for a stamp in turn, so none of them can speak for another, or replay old words.
+func Survey(network mesh.Network, genesisHash format.Hash) func(context.Context, genesis.Roster) map[int]bool {
+	var (
+		from  mesh.Peer
+		asked time.Time
+	)
+	return func(ctx context.Context, validators genesis.Roster) map[int]bool {
+		for range validators {
+			if from = (from + 1) % mesh.Peer(len(validators)); network.Up(from) {
+				break
+			}
+		}
+		if !network.Up(from) || time.Since(asked) < stampEvery {
+			return nil
+		}
+		asked = time.Now()
+		var nonce format.Hash
+		_, _ = rand.Read(nonce[:]) // It never fails.
+		reply, err := network.Call(ctx, from, topicStamp, nonce[:])
+		s, malformed := codec.Parse(reply, readStamp)
+		if err != nil || malformed != nil {
+			return nil
+		}
+		s, _, _ = s.check(validators, genesisHash, nonce) // One that fails has no words.
+		open := map[int]bool{}
+		for _, w := range s.words {
+			open[w.slot] = w.open
+		}
+		return open
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -29,6 +30,7 @@ var (
 	topicSeat    = mesh.Topic{ID: 0x70, Class: mesh.Votes, MaxBytes: 16 << 10, Followers: true}
 	topicStamp   = mesh.Topic{ID: 0x71, Class: mesh.Votes, MaxBytes: 64 << 10, Followers: true}
 	topicWitness = mesh.Topic{ID: 0x72, Class: mesh.Votes, MaxBytes: 128}
+	topicInquiry = mesh.Topic{ID: 0x73, Class: mesh.Votes, MaxBytes: pass.MaxBytes + len(format.Hash{}), Followers: true}
 )
 
 // A Mesh is the part of [mesh.Mesh] that is not a [mesh.Network].
@@ -64,13 +66,16 @@ type Heights struct {
 // follower without a seat may only ask for one, and a source may ask for nothing.
 type Relay struct {
 	mesh.Network
-	config  Config
-	network format.Hash
-	heights Heights
+	config   Config
+	network  format.Hash
+	heights  Heights
+	audience Audience // nil on a follower
 
-	desk    desk
-	notary  notary
-	sources *sources // nil unless this is a follower with a pass
+	inquiring []*semaphore.Weighted // by slot: see [maxInquiries]
+	findings  findings
+	desk      desk
+	notary    notary
+	sources   *sources // nil unless this is a follower with a pass
 }
 
 // New returns a relay for a validator, or for a follower with a pass.
@@ -82,9 +87,13 @@ func New(c Config) *Relay {
 		r.desk, r.notary = newDesk(followerSeats, followerSeats, r.Up), newNotary(r.sources.fetchStamp)
 	} else {
 		r.Network.Serve(topicWitness, r.newWitness())
+		for range c.Book.Slots() {
+			r.inquiring = append(r.inquiring, semaphore.NewWeighted(maxInquiries))
+		}
 	}
 	r.Network.Serve(topicSeat, r.answerSeat)
 	r.Serve(topicStamp, r.answerStamp)
+	r.Serve(topicInquiry, r.answerInquiry)
 	c.Mesh.SetDoor(door{r})
 	gauge := func(name, help string, count func() int) {
 		promauto.With(c.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(count()) })
@@ -99,10 +108,20 @@ func New(c Config) *Relay {
 // Watch must be called once, before the network runs.
 func (r *Relay) Watch(heights Heights) { r.heights = heights }
 
+// An Audience is whom a validator's API serves now. Its methods must not block.
+type Audience interface {
+	ServesAnyone() bool
+	HasMember(name string) bool
+}
+
+// SpeakFor must be called once on a validator, before the network runs.
+func (r *Relay) SpeakFor(audience Audience) { r.audience = audience }
+
 // Run returns nil when ctx ends.
 func (r *Relay) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { r.notary.run(ctx, r.stampPause); return nil })
+	group.Go(func() error { r.watchPasses(ctx); return nil })
 	if r.sources != nil {
 		group.Go(func() error { return r.sources.run(ctx) })
 	}
@@ -150,7 +169,7 @@ type lobby struct {
 func (l lobby) Serve(topic mesh.Topic, answer func(context.Context, mesh.Peer, []byte) ([]byte, error)) {
 	l.Network.Serve(topic, func(ctx context.Context, from mesh.Peer, request []byte) ([]byte, error) {
 		if credential, isVisitor := l.relay.config.Mesh.Visitor(from); isVisitor {
-			if _, err := l.relay.checkPass(credential); err != nil {
+			if _, err := l.relay.admit(ctx, credential); err != nil {
 				return nil, err
 			}
 		}
@@ -193,10 +212,15 @@ func (d door) Admits(key ed25519.PublicKey, credential []byte) bool {
 func (d door) Keeps(visitor mesh.Peer) bool { return d.desk.holds(visitor, time.Now()) }
 
 // answerSeat gives or renews a seat if it can. A follower gives none while nobody feeds it.
-func (r *Relay) answerSeat(_ context.Context, from mesh.Peer, _ []byte) ([]byte, error) {
-	credential, _ := r.config.Mesh.Visitor(from)
-	p, err := r.checkPass(credential)
+// The request is empty, unless the one who asks has no other source.
+func (r *Relay) answerSeat(ctx context.Context, from mesh.Peer, request []byte) ([]byte, error) {
+	credential, isVisitor := r.config.Mesh.Visitor(from)
+	if !isVisitor && r.serves(from) { // It is listed, and so needs none.
+		return offer{seated: true, height: r.heights.Held()}.encode(), nil
+	}
+	p, err := r.admit(ctx, credential)
 	if err != nil {
+		r.desk.unseat(from)
 		return nil, err
 	}
 	now := time.Now()
@@ -204,7 +228,7 @@ func (r *Relay) answerSeat(_ context.Context, from mesh.Peer, _ []byte) ([]byte,
 	if r.sources != nil {
 		o.above, fed = r.sources.above()
 	}
-	o.seated = fed && !o.isBelow(p.Follower) && r.desk.seat(from, p, now)
+	o.seated = fed && !o.isBelow(p.Follower) && r.desk.seat(from, seat{Pass: p, only: len(request) > 0}, now)
 	for _, other := range r.desk.seated(now) {
 		if other.Address != "" && other.Follower != p.Follower {
 			o.referrals = append(o.referrals, other.Bytes)

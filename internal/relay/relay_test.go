@@ -29,7 +29,11 @@ type scene struct {
 	validators []mesh.Validator
 	nodes      int
 	running    sync.WaitGroup
+	removed    atomic.Bool // the validators' one member
 }
+
+func (*scene) ServesAnyone() bool      { return false }
+func (s *scene) HasMember(string) bool { return !s.removed.Load() }
 
 type actor struct {
 	*Relay
@@ -74,6 +78,7 @@ func (s *scene) start(port net.Listener, corrupt func(*Relay)) *actor {
 	}
 	c.Mesh, c.Network = m, m
 	a.Relay = New(c)
+	a.SpeakFor(s)
 	a.held.Store(tip)
 	a.Watch(Heights{func() bool { return true }, func() format.Height { return tip }, func() format.Height { return format.Height(a.held.Load()) }})
 	if corrupt != nil {
@@ -126,8 +131,8 @@ func TestAFollowerLeavesASourceThatReplaysAStamp(t *testing.T) {
 	liar, honest := s.below(func(r *Relay) {
 		old := stamp{lists: [][]format.Hash{{{7}}}}
 		for slot := range 2 {
-			signature := ed25519.Sign(keyOf(slot), witnessed(r.network, sumOf(old.lists[0]), tip-50))
-			old.words = append(old.words, word{slot, tip - 50, [64]byte(signature)})
+			signature := ed25519.Sign(keyOf(slot), witnessed(r.network, sumOf(old.lists[0]), tip-50, false))
+			old.words = append(old.words, word{slot, tip - 50, [64]byte(signature), false})
 		}
 		r.Serve(topicStamp, func(context.Context, mesh.Peer, []byte) ([]byte, error) { return old.encode(), nil })
 	})

@@ -29,6 +29,8 @@ const (
 	// A search gives each node askTimeout. One that fails is repeated after a pause, which doubles from leastPause to mostPause.
 	askTimeout            = 3 * time.Second
 	leastPause, mostPause = 100 * time.Millisecond, 2 * time.Second
+	// blameDelay is ample for checking an answer that has arrived.
+	blameDelay = 2 * time.Second
 	// complainAfter is how long a follower is without any source before it says so.
 	complainAfter = 30 * time.Second
 )
@@ -41,6 +43,7 @@ type sources struct {
 
 	mu      sync.Mutex
 	bySlot  map[mesh.Peer]*source
+	vacated map[mesh.Peer]time.Time      // when each slot last lost a source
 	shunned map[format.Address]time.Time // until when
 	tip     format.Height                // the highest that a stamp has shown
 	stamped time.Time                    // when the last came
@@ -63,7 +66,10 @@ type source struct {
 }
 
 func newSources(r *Relay) *sources {
-	return &sources{Relay: r, self: format.AddressOf(r.config.Key()), bySlot: map[mesh.Peer]*source{}, shunned: map[format.Address]time.Time{}}
+	return &sources{
+		Relay: r, self: format.AddressOf(r.config.Key()),
+		bySlot: map[mesh.Peer]*source{}, vacated: map[mesh.Peer]time.Time{}, shunned: map[format.Address]time.Time{},
+	}
 }
 
 // current returns the slots of the sources that are up.
@@ -99,10 +105,11 @@ var (
 	errUnseated = errors.New("it has no seat for this follower any more")
 )
 
+// ban spares a source that has only just taken another's slot, since the lie may be that one's. A liar soon lies again.
 func (s *sources) ban(slot mesh.Peer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if source := s.bySlot[slot]; source != nil {
+	if source := s.bySlot[slot]; source != nil && time.Since(s.vacated[slot]) > blameDelay {
 		s.shunned[source.key] = time.Now().Add(banFor)
 		source.leave(errLied)
 	}
@@ -182,10 +189,12 @@ func (s *sources) put(slot mesh.Peer, gone, come *source) {
 	case come != nil:
 		if s.bySlot[slot] = come; old != nil {
 			old.leave(errReplaced)
+			s.vacated[slot] = time.Now()
 		}
 		s.config.Logger.Info("found a source", "address", come.address)
 	case old == gone:
 		delete(s.bySlot, slot)
+		s.vacated[slot] = time.Now()
 	}
 	if gone != nil {
 		s.shun(gone.key)
@@ -208,11 +217,23 @@ func (s *sources) shun(key format.Address) {
 	}
 }
 
+// seatRequest returns what to tell a source, or with nil a node that is none yet: see [Relay.answerSeat].
+func (s *sources) seatRequest(to *source) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, other := range s.bySlot {
+		if other != to {
+			return nil
+		}
+	}
+	return []byte{1}
+}
+
 // keep renews a seat until the source must be left, and returns why.
 func (s *sources) keep(ctx context.Context, slot mesh.Peer, source *source) error {
 	for renewed, pause := source.since, leastPause/4; wait.Sleep(ctx, pause); {
 		asking, cancel := context.WithDeadline(ctx, renewed.Add(seatLife))
-		reply, err := s.Call(asking, slot, topicSeat, nil)
+		reply, err := s.Call(asking, slot, topicSeat, s.seatRequest(source))
 		cancel()
 		if errors.Is(err, mesh.ErrDown) && renewed.Equal(source.since) && time.Since(renewed) < seatLife {
 			continue // It is still being dialled.
@@ -280,7 +301,7 @@ func (s *sources) ask(ctx context.Context, at node) (o offer, fit bool, err erro
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	reply, err := s.config.Mesh.CallAt(ctx, at.address, topicSeat, nil)
+	reply, err := s.config.Mesh.CallAt(ctx, at.address, topicSeat, s.seatRequest(nil))
 	if err == nil {
 		o, err = codec.Parse(reply, readOffer)
 	}

@@ -28,28 +28,29 @@ type stamp struct {
 	words []word // by rising slot
 }
 
-// A word is a validator's signature, with its node key, over a hash and the newest height that it knew of.
+// A word is a validator's signature, with its node key, over a hash, the newest height that it knew of, and whether it served anyone.
 type word struct {
 	slot      int
 	newest    format.Height
 	signature [ed25519.SignatureSize]byte
+	open      bool
 }
 
-func witnessed(network, hash format.Hash, newest format.Height) []byte {
-	return codec.AppendUint(slices.Concat([]byte(witnessDomain), network[:], hash[:]), newest)
+func witnessed(network, hash format.Hash, newest format.Height, open bool) []byte {
+	return codec.AppendBool(codec.AppendUint(slices.Concat([]byte(witnessDomain), network[:], hash[:]), newest), open)
 }
 
 func (w word) isBy(validators genesis.Roster, network, hash format.Hash) bool {
 	return w.slot < len(validators) && !validators[w.slot].IsVacant() &&
-		ed25519.Verify(validators[w.slot].NodeKey[:], witnessed(network, hash, w.newest), w.signature[:])
+		ed25519.Verify(validators[w.slot].NodeKey[:], witnessed(network, hash, w.newest, w.open), w.signature[:])
 }
 
 func (w word) append(b []byte) []byte {
-	return append(codec.AppendUint(codec.AppendUint(b, w.slot), w.newest), w.signature[:]...)
+	return append(codec.AppendBool(codec.AppendUint(codec.AppendUint(b, w.slot), w.newest), w.open), w.signature[:]...)
 }
 
 func readWord(r *codec.Reader) word {
-	w := word{slot: r.Int(format.MaxValidators, "slot"), newest: format.Height(r.Uint())}
+	w := word{slot: r.Int(format.MaxValidators, "slot"), newest: format.Height(r.Uint()), open: r.Bool()}
 	r.Fill(w.signature[:])
 	return w
 }

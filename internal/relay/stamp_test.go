@@ -27,10 +27,10 @@ func TestOnlyAQuorumsWordsOverTheNonceMakeAStamp(t *testing.T) {
 	lists := [][]format.Hash{{{3}, nonce}, nil}
 	lists[1] = []format.Hash{sumOf(lists[0]), {4}}
 	by := func(slot int, newest format.Height) word {
-		return word{slot, newest, [64]byte(ed25519.Sign(keyOf(slot), witnessed(network, sumOf(lists[1]), newest)))}
+		return word{slot, newest, [64]byte(ed25519.Sign(keyOf(slot), witnessed(network, sumOf(lists[1]), newest, false))), false}
 	}
-	lowered, borrowed := by(2, 9), by(1, 9)
-	lowered.newest, borrowed.slot = 3, 2
+	lowered, borrowed, opened := by(2, 9), by(1, 9), by(2, 9)
+	lowered.newest, borrowed.slot, opened.open = 3, 2, true
 	for name, c := range map[string]struct {
 		stamp stamp
 		tip   format.Height
@@ -42,6 +42,7 @@ func TestOnlyAQuorumsWordsOverTheNonceMakeAStamp(t *testing.T) {
 		"too few":              {stamp{lists, []word{by(0, 9), by(1, 9)}}, 0, errNoQuorum},
 		"one counted twice":    {stamp{lists, []word{by(0, 9), by(1, 9), by(1, 9)}}, 0, errNoQuorum},
 		"a lowered height":     {stamp{lists, []word{by(0, 9), by(1, 9), lowered}}, 0, errNoQuorum},
+		"a word turned open":   {stamp{lists, []word{by(0, 9), by(1, 9), opened}}, 0, errNoQuorum},
 		"another's signature":  {stamp{lists, []word{by(0, 9), by(1, 9), borrowed}}, 0, errNoQuorum},
 		"a stranger":           {stamp{lists, []word{by(0, 9), by(1, 9), by(4, 9)}}, 0, errNoQuorum},
 		"an old stamp":         {stamp{lists[1:], []word{by(0, 9), by(1, 9), by(2, 9)}}, 0, errOtherNonce},
@@ -65,12 +66,12 @@ func TestSeatsAreSharedAndExpire(t *testing.T) {
 	for peer, c := range []struct {
 		member, address string
 		seated          bool
-	}{{"a", "", true}, {"a", "host:1", true}, {"a", "host:2", false}, {"b", "", true}, {"c", "", false}, {"c", "host:3", true}, {"d", "host:4", false}} {
-		if d.seat(mesh.Peer(peer), &pass.Pass{Member: c.member, Address: c.address}, now) != c.seated {
+	}{{"a", "", true}, {"a", "host:1", true}, {"a", "host:2", false}, {"b", "", true}, {"c", "host:3", true}, {"c", "", false}, {"b", "host:4", false}} {
+		if d.seat(mesh.Peer(peer), seat{Pass: &pass.Pass{Member: c.member, Address: c.address}}, now) != c.seated {
 			t.Errorf("follower %d: want %+v", peer, c)
 		}
 	}
-	if !d.seat(0, &pass.Pass{Member: "a"}, now.Add(seatLife)) {
+	if !d.seat(0, seat{Pass: &pass.Pass{Member: "a"}}, now.Add(seatLife)) {
 		t.Error("a full desk does not renew a seat")
 	}
 	if later := now.Add(seatLife + time.Second); !d.holds(0, later) || d.holds(1, later) || len(d.seated(later)) != 1 {

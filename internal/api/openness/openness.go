@@ -1,27 +1,30 @@
 // Package openness lets a follower find out whether its network serves strangers, so that
 // it does not become the one way into a network whose validators serve only members.
 //
-// A network is open if any validator that answers serves anyone. So no faulty third can
-// shut the followers of an open network. One can open those of a closed one, but could
-// as well serve the strangers itself.
+// A network is open if validators with over a third of the power say that they serve anyone. So a faulty
+// third can neither open the followers of a closed network, nor shut those of an open one.
 package openness
 
 import (
 	"bytes"
 	"context"
+	"maps"
 	"sync"
 	"time"
 
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/mesh"
 )
 
 const (
-	// Validators are asked every askSoon until one has answered, and then every askEvery.
+	// Validators are asked every askSoon until there is a verdict, and then every askEvery.
 	askSoon  = 20 * time.Millisecond
 	askEvery = 2 * time.Second
 	// askTimeout is long, lest a quick liar be the only one that is heard.
 	askTimeout = 5 * time.Second
+	// wordLife is how long a validator's word counts, since each survey may hear other validators.
+	wordLife = 10 * time.Second
 )
 
 // The request is empty, and the reply is 1 if the validator serves anyone, or else 0.
@@ -43,57 +46,74 @@ func Answer(network Network, servesAnyone func() bool) {
 	})
 }
 
-// Follow calls note with the first verdict and with each change. While no validator answers, the
-// last one stands. It returns the error of note, or nil once ctx has ended.
-func Follow(ctx context.Context, network Network, validators int, note func(open bool) error) error {
-	everyone := make([]mesh.Peer, validators)
-	for i := range everyone {
-		everyone[i] = mesh.Peer(i)
+// A Survey returns, by slot, whether each of some validators serves anyone now. It returns only their own words.
+type Survey func(ctx context.Context, validators genesis.Roster) map[int]bool
+
+// Direct asks the validators that list this follower. It is not for one with a pass, whose slots hold other nodes.
+func Direct(network Network) Survey {
+	return func(ctx context.Context, validators genesis.Roster) map[int]bool {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var (
+			mu     sync.Mutex
+			asking sync.WaitGroup
+		)
+		words := map[int]bool{}
+		for slot := range validators {
+			asking.Go(func() {
+				reply, err := network.Call(ctx, mesh.Peer(slot), topic, nil)
+				if err != nil {
+					return
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				words[slot] = bytes.Equal(reply, []byte{1})
+				if open, _ := judge(validators, words); open {
+					cancel()
+				}
+			})
+		}
+		asking.Wait()
+		return words
 	}
-	var last survey
+}
+
+// judge returns the verdict on some words, and whether an honest validator must be behind it.
+func judge(validators genesis.Roster, words map[int]bool) (open, known bool) {
+	power := map[bool]int64{}
+	for slot, servesAnyone := range words {
+		power[servesAnyone] += validators.Power(slot)
+	}
+	return power[true] >= validators.Credible(), max(power[true], power[false]) >= validators.Credible()
+}
+
+// Follow calls note with the first verdict and with each change. It takes the surveys in turn until there is
+// one, and otherwise the last stands. It returns the error of note, or nil once ctx has ended.
+func Follow(ctx context.Context, validators func() genesis.Roster, note func(open bool) error, surveys ...Survey) error {
+	words, heard := map[int]bool{}, map[int]time.Time{}
+	var noted *bool
 	for pause := askSoon; wait.Sleep(ctx, pause); {
-		s := ask(ctx, network, last.open) // one call a time, while that validator stays open
-		if len(s.open) == 0 {
-			s = ask(ctx, network, everyone)
+		maps.DeleteFunc(words, func(slot int, _ bool) bool { return time.Since(heard[slot]) > wordLife })
+		var open, known bool
+		for _, survey := range surveys {
+			asking, cancel := context.WithTimeout(ctx, askTimeout)
+			for slot, word := range survey(asking, validators()) {
+				words[slot], heard[slot] = word, time.Now()
+			}
+			cancel()
+			if open, known = judge(validators(), words); known {
+				break
+			}
 		}
-		if !s.answered {
-			continue
-		}
-		if !last.answered || len(s.open) != len(last.open) {
-			if err := note(len(s.open) > 0); err != nil {
+		if known && (noted == nil || *noted != open) {
+			if err := note(open); err != nil {
 				return err
 			}
+			noted = &open
 		}
-		last, pause = s, min(2*pause, askEvery) // other links are still coming up at first
+		if noted != nil {
+			pause = min(2*pause, askEvery) // other links are still coming up at first
+		}
 	}
 	return nil
-}
-
-// A survey is what some validators have said.
-type survey struct {
-	answered bool
-	open     []mesh.Peer // the first that serves anyone, if there is one
-}
-
-func ask(ctx context.Context, network Network, validators []mesh.Peer) (s survey) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	var (
-		mu     sync.Mutex
-		asking sync.WaitGroup
-	)
-	for _, validator := range validators {
-		asking.Go(func() {
-			reply, err := network.Call(ctx, validator, topic, nil)
-			mu.Lock()
-			defer mu.Unlock()
-			s.answered = s.answered || err == nil
-			if err == nil && bytes.Equal(reply, []byte{1}) && s.open == nil {
-				s.open = []mesh.Peer{validator}
-				cancel()
-			}
-		})
-	}
-	asking.Wait()
-	return s
 }

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -29,14 +30,14 @@ func (v *validators) Call(_ context.Context, to mesh.Peer, _ mesh.Topic, _ []byt
 	return nil, errors.New("down")
 }
 
-func TestANetworkIsOpenIfAnyValidatorThatAnswersIs(t *testing.T) {
+func TestANetworkIsOpenIfOverAThirdOfItsPowerIs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := new(validators)
 		network.states.Store("----")
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() {
 			defer cancel()
-			for _, states := range []string{"----", "ccco", "occ-", "----", "ccc-", "----", "c--o"} {
+			for _, states := range []string{"----", "ccoo", "ooc-", "----", "ccc-", "----", "co-o", "c---", "ccco", "---o"} {
 				network.states.Store(states)
 				time.Sleep(time.Minute + time.Millisecond) // so that no survey sees two states
 			}
@@ -47,11 +48,12 @@ func TestANetworkIsOpenIfAnyValidatorThatAnswersIs(t *testing.T) {
 			open   bool
 		}
 		var got []verdict
-		err := Follow(ctx, network, 4, func(open bool) error {
+		roster := slices.Repeat(genesis.Roster{{Power: 1}}, 4)
+		err := Follow(ctx, func() genesis.Roster { return roster }, func(open bool) error {
 			got = append(got, verdict{int(time.Since(began).Minutes()), open})
 			return nil
-		})
-		if want := []verdict{{1, true}, {4, false}, {6, true}}; err != nil || !slices.Equal(got, want) {
+		}, Direct(network))
+		if want := []verdict{{1, true}, {4, false}, {6, true}, {8, false}}; err != nil || !slices.Equal(got, want) {
 			t.Errorf("got %v and %v, want %v", got, err, want)
 		}
 	})

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// Life is how long a pass holds, and so how long the followers of a member outlast its credentials.
+	// Life is how long a pass holds, unless its sponsor removes the member.
 	Life = 90 * 24 * time.Hour
 	// MaxBytes bounds an encoded pass.
 	MaxBytes = 1024
@@ -48,10 +48,13 @@ func CheckAddress(address string) error {
 	return nil
 }
 
+// Name returns a member's name as a pass has it.
+func Name(member string) string { return member[:min(len(member), maxTextBytes)] }
+
 // Issue returns the encoding of p, with a validator for its sponsor.
 func Issue(network format.Hash, sponsor ed25519.PrivateKey, p Pass) []byte {
 	p.Sponsor = format.AddressOf(sponsor)
-	b := codec.AppendBytes(codec.AppendBytes(append(p.Follower[:], p.Sponsor[:]...), p.Address), p.Member[:min(len(p.Member), maxTextBytes)])
+	b := codec.AppendBytes(codec.AppendBytes(append(p.Follower[:], p.Sponsor[:]...), p.Address), Name(p.Member))
 	b = codec.AppendUint(b, uint64(p.Expiry.Unix()))
 	return append(b, ed25519.Sign(sponsor, message(network, b))...)
 }
