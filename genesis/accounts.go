@@ -1,9 +1,14 @@
 package genesis
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
+	"hash/maphash"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"unsafe"
 
 	"tidewater.example/megablock/format"
@@ -50,6 +55,58 @@ func (g *Genesis) ReadAccounts(read func(path string) ([]byte, error)) ([]format
 		return nil, fmt.Errorf("%s is not the file that the genesis names: copy it from another node", path)
 	}
 	return unsafe.Slice((*format.Address)(data), g.Accounts.Count), nil
+}
+
+// ErrListedTwice is the verdict of [Genesis.CheckAccounts].
+var ErrListedTwice = errors.New("an account is listed twice")
+
+// CheckAccounts fails if the file of a genesis that came from [Load] lists an address twice.
+// Applications would count its funds twice, and nobody would hold the second.
+func (g *Genesis) CheckAccounts() error {
+	// The file may have gigabytes, so the first pass keeps only a hash of each address.
+	seed, hashes := maphash.MakeSeed(), []uint64(nil)
+	err := g.eachAccount(func(a format.Address) error {
+		hashes = append(hashes, maphash.Comparable(seed, a))
+		return nil
+	})
+	slices.Sort(hashes)
+	repeated, seen := map[uint64]bool{}, map[format.Address]bool{}
+	for i := 1; i < len(hashes); i++ {
+		if hashes[i] == hashes[i-1] {
+			repeated[hashes[i]] = true
+		}
+	}
+	if err != nil || len(repeated) == 0 {
+		return err
+	}
+	return g.eachAccount(func(a format.Address) error {
+		if seen[a] {
+			return fmt.Errorf("%s: %w: %s", g.AccountsPath(), ErrListedTwice, a)
+		}
+		if repeated[maphash.Comparable(seed, a)] {
+			seen[a] = true
+		}
+		return nil
+	})
+}
+
+func (g *Genesis) eachAccount(visit func(format.Address) error) error {
+	if g.Accounts.Count == 0 {
+		return nil
+	}
+	file, err := os.Open(g.AccountsPath())
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var a format.Address
+	for r, left := bufio.NewReader(file), g.Accounts.Count; left > 0 && err == nil; left-- {
+		if _, err := io.ReadFull(r, a[:]); err != nil {
+			return fmt.Errorf("read %s: %w", g.AccountsPath(), err)
+		}
+		err = visit(a)
+	}
+	return err
 }
 
 // addressBytes and LoadAccounts convert in place, since the list may run to

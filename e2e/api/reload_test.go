@@ -77,6 +77,16 @@ func TestFollowersComeAndGoWithoutARestart(t *testing.T) {
 	b.Pay(n.Connect(follower))
 	Check(t, os.WriteFile(v.Home.ConfigFile(), []byte(whole), 0o600))
 
+	// This one drops the follower, and has a fault that only the running node can see.
+	v.Configure(func(c *config.Config) {
+		c.Mesh.Followers, c.API.TLSCertificate, c.API.TLSKey = nil, "api.pem", "api.key"
+	})
+	Await(t, "another complaint", func() bool { return strings.Contains(ReadFile(t, v.Home.Path("node.log")), "takes a restart") })
+	if changes := strings.Count(ReadFile(t, v.Home.Path("node.log")), "the list of followers has changed"); changes != 1 {
+		t.Errorf("after one sound change and two faulty ones, the followers have changed %d times", changes)
+	}
+	Check(t, os.WriteFile(v.Home.ConfigFile(), []byte(whole), 0o600))
+
 	v.Configure(swap)
 	Await(t, "the follower to be cut off", func() bool { s := follower.Status(); return s != nil && s.GetPeers() == 0 })
 }

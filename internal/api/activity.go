@@ -96,7 +96,7 @@ func (s *Server) historyQuery(r *apiv1.GetHistoryRequest) (q activity.Query, _ e
 	case (r.GetAccount() == "") == (q.Application == ""), q.Application != "" && q.Reference != 0:
 		return q, malformed("name an account, perhaps with a reference, or else an application")
 	case q.Application != "" && !known:
-		return q, refuse(apiv1.ErrorCode_ERROR_CODE_UNKNOWN_APPLICATION, "there is no application %.32q", q.Application)
+		return q, s.unknownApplication(q.Application, r.GetMinHeight())
 	case q.Application == "" && q.Account.UnmarshalText([]byte(r.GetAccount())) != nil:
 		return q, malformed("account must be an address")
 	case q.Limit > maxHistoryEntries:

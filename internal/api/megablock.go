@@ -42,6 +42,11 @@ func (s *Server) GetMegablock(ctx context.Context, request *connect.Request[apiv
 		return nil, err
 	}
 	first := request.Msg.GetFirstPart()
+	if first > uint32(len(s.history.Book().Network().Applications)) && first <= format.MaxApps {
+		if err := s.knowsApplications(uint64(height)); err != nil {
+			return nil, err
+		}
+	}
 	if first > uint32(len(s.history.Book().Network().Applications)) || first > 0 && (!exact || !request.Msg.GetPaged()) {
 		return nil, malformed("first_part is at most %d, and needs height and paged", len(s.history.Book().Network().Applications))
 	}

@@ -180,6 +180,8 @@ func (s *Server) askForCertificates(config *tls.Config) *tls.Config {
 	}
 	config, asking := config.Clone(), config.Clone()
 	asking.NextProtos = door.Protocols
+	// With keys of its own it resumes no session that was never asked.
+	asking.WrapSession, asking.UnwrapSession = asking.EncryptTicket, asking.DecryptTicket
 	asking.ClientAuth = tls.RequestClientCert // probes and holders of tokens have none
 	asking.VerifyConnection = func(state tls.ConnectionState) error {
 		if chain := state.PeerCertificates; len(chain) > 1 || len(chain) == 1 && owner(s.members.Load().certificates, chain[0].Raw) == nil {
@@ -203,7 +205,11 @@ func (s *Server) checkMember(c *call) error {
 	p := members.identify(c.request)
 	if p == nil {
 		door.Bill(c.ctx, c.holder.Host, false)
-		return members.strangers.refusal(c)
+		refusal := members.strangers.refusal(c)
+		if refusal != nil && len(members.certificates) > 0 && tokenOf(c.request) == "" {
+			c.Header().Set("Connection", "close") // It may date from before the node asked for certificates.
+		}
+		return refusal
 	}
 	c.leave = context.AfterFunc(p.valid, func() { c.cancel(errNotAMember) })
 	if member := p.member; member != nil {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -192,5 +193,30 @@ func TestATokenDoesNotStayInTheRequest(t *testing.T) {
 	must.Get(member.GetStatus(t.Context(), request))
 	if left := request.Header().Get("Authorization"); left != "" {
 		t.Errorf("the next node would be shown %q", left)
+	}
+}
+
+func TestAClientIsServedSoonAfterItsCertificateIsListed(t *testing.T) {
+	bank, donor := newCertificate(), httptest.NewTLSServer(nil)
+	donor.Close()
+	for _, http2 := range []bool{false, true} {
+		node := apitest.NewChain(t, 1).Serve(0, &tls.Config{Certificates: donor.TLS.Certificates})
+		transport := donor.Client().Transport.(*http.Transport).Clone()
+		transport.ForceAttemptHTTP2 = http2
+		transport.TLSClientConfig.Certificates, transport.TLSClientConfig.ClientSessionCache = []tls.Certificate{bank}, tls.NewLRUClientSessionCache(1)
+		get := func() int {
+			response := must.Get((&http.Client{Transport: transport}).Do(must.Get(http.NewRequest(http.MethodGet, node.URL+"/page/network", nil))))
+			defer response.Body.Close()
+			must.Get(io.Copy(io.Discard, response.Body))
+			return response.StatusCode
+		}
+		get()
+		node.Server.SetAudience(api.Audience{Members: map[string]api.Member{"bank": {Certificates: hashesOf(bank.Certificate[0])}}})
+		for refusals := 0; get() != http.StatusOK; refusals++ {
+			if refusals == 20 {
+				t.Fatalf("with HTTP/2 %t it stays refused", http2)
+			}
+		}
+		transport.CloseIdleConnections()
 	}
 }

@@ -53,21 +53,13 @@ func (s *Server) takeUntilEncoded(ctx context.Context, r resource) error {
 	return err
 }
 
-func (s *Server) part(application string) (format.Part, error) {
-	part, ok := s.history.Book().Network().Part(application)
-	if !ok {
-		return 0, refuse(apiv1.ErrorCode_ERROR_CODE_UNKNOWN_APPLICATION, "there is no application %.40q", application)
-	}
-	return part, nil
-}
-
 // Query implements the service.
 func (s *Server) Query(ctx context.Context, request *connect.Request[apiv1.QueryRequest]) (*connect.Response[apiv1.QueryResponse], error) {
 	proofs, err := s.newProver(request.Msg.GetProof())
 	if err != nil {
 		return nil, err
 	}
-	part, err := s.part(request.Msg.GetApplication())
+	part, err := s.partAt(request.Msg.GetApplication(), max(request.Msg.GetHeight(), request.Msg.GetMinHeight()))
 	if err != nil {
 		return nil, err
 	}
@@ -334,7 +326,7 @@ func (s *Server) DryRun(ctx context.Context, request *connect.Request[apiv1.DryR
 		legs = nil
 	}
 	for _, leg := range legs {
-		part, err := s.part(leg.App)
+		part, err := s.partAt(leg.App, uint64(least))
 		if err == nil {
 			_, err = s.awaitApplication(ctx, part, least)
 		}

@@ -58,7 +58,7 @@ type readiness struct{ *Server }
 func (s readiness) Check(_ context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
 	matters := everyApplication
 	if service := request.Service; service != "" && service != apiv1connect.NodeServiceName {
-		if _, err := s.part(service); err != nil {
+		if _, err := s.part(service); isUnknownApplication(err) {
 			return nil, connect.NewError(connect.CodeNotFound, errors.New("this node has no such service or application"))
 		}
 		matters = func(name string) bool { return name == service }

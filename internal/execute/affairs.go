@@ -19,10 +19,5 @@ func (x *Executor) Agenda() order.Agenda {
 	return x.state.Agenda()
 }
 
-// try is [order.State.Try] after the newest height.
-func (x *Executor) try(tx *format.Tx) Trace {
-	time := x.current().time
-	x.stateMu.RLock()
-	defer x.stateMu.RUnlock()
-	return Trace{Height: x.state.Height(), Outcome: x.state.Try(time, tx)}
-}
+// IsUnnamed reports whether no manifest has given an application's root yet.
+func (x *Executor) IsUnnamed(part format.Part) bool { return x.current().isUnnamed(part) }

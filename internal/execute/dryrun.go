@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -11,6 +12,7 @@ import (
 	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/execute/schedule"
 	"tidewater.example/megablock/internal/rules/bundle"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 const (
@@ -39,35 +41,41 @@ type LegTrace struct {
 // DryRun returns what a transaction would do if it came first after the newest
 // height. It changes nothing, and checks neither signature nor expiry.
 func (x *Executor) DryRun(ctx context.Context, tx *format.Tx) (trace Trace, err error) {
-	if tried := x.try(tx); tx.IsNode() || tried.Outcome.Status != format.Applied {
-		return tried, nil
-	}
-	b, outcome := bundle.New(x.hosted(), format.Position{}, tx)
-	if b == nil {
-		return Trace{Height: x.Height(), Outcome: outcome}, nil
-	}
-	if a := x.apps()[b.Parts[0]]; a.SinglesOnly {
-		return Trace{}, &TurnedAwayError{Outcome: format.Reject(0, format.CodeSinglesOnly, a.Name+" cannot undo work, so it has no dry run")}
-	}
 	for range dryRunTries {
-		if trace, err = x.dryRun(ctx, b); err == nil || ctx.Err() != nil {
+		if trace, err = x.dryRun(ctx, tx); err == nil || ctx.Err() != nil || errors.As(err, new(*TurnedAwayError)) {
 			break
 		}
 	}
 	return trace, err
 }
 
-// dryRun treats a single as a bundle of one leg, which the same rules judge.
-func (x *Executor) dryRun(ctx context.Context, b *bundle.Bundle) (Trace, error) {
+// view returns the node's own state, and the height that is open above it.
+func (x *Executor) view(ctx context.Context) (order.View, *openHeight, error) {
 	x.stateMu.RLock()
-	height, holdings := x.state.Height(), x.state.Backlog().Holdings.Under(x.state.Charter())
+	view := x.state.View()
 	x.stateMu.RUnlock()
+	h, err := x.awaitOpen(ctx, view.Height()+1, nil)
+	return view, h, err
+}
 
+// dryRun judges all by one height. It treats a single as a bundle of one leg, which the same rules judge.
+func (x *Executor) dryRun(ctx context.Context, tx *format.Tx) (Trace, error) {
 	wait, cancel := context.WithTimeout(ctx, dryRunBudget)
 	defer cancel()
-	h, err := x.awaitOpen(wait, height+1, nil)
+	view, h, err := x.view(wait)
 	if err != nil {
 		return Trace{}, fmt.Errorf("%w: %w", ErrCatchingUp, err)
+	}
+	height := view.Height()
+	if outcome := view.Try(h.time, tx); tx.IsNode() || outcome.Status != format.Applied {
+		return Trace{Height: height, Outcome: outcome}, nil
+	}
+	b, outcome := bundle.New(x.hosted(), format.Position{}, tx)
+	if b == nil {
+		return Trace{Height: height, Outcome: outcome}, nil
+	}
+	if a := x.apps()[b.Parts[0]]; a.SinglesOnly {
+		return Trace{}, &TurnedAwayError{Outcome: format.Reject(0, format.CodeSinglesOnly, a.Name+" cannot undo work, so it has no dry run")}
 	}
 	bases := h.bases()
 	branches := make([]*replica.Branch, len(h.apps))
@@ -82,7 +90,7 @@ func (x *Executor) dryRun(ctx context.Context, b *bundle.Bundle) (Trace, error) 
 	p.trace = true
 	defer p.release()
 	// A caller that leaves still waits for the applications, so that it cannot pile up calls in them.
-	return p.traceAlone(context.WithoutCancel(ctx), holdings, b)
+	return p.traceAlone(context.WithoutCancel(ctx), view.Holdings(), b)
 }
 
 // traceAlone runs passes on one bundle until it has settled.
@@ -100,6 +108,10 @@ func (p *passes) traceAlone(ctx context.Context, holdings bundle.Holdings, b *bu
 		resolver.Observe(pass.Calls, results)
 	}
 	transcript := resolver.Transcript()
+	if slices.ContainsFunc(p.branches, func(b *replica.Branch) bool { return errors.Is(b.Failure(), protocol.ErrTraceTooLarge) }) {
+		reason := "its legs write more than the 4 MiB that a dry run can show; that does not keep the transaction from applying"
+		return Trace{}, &TurnedAwayError{Outcome: format.Reject(0, format.CodeTooLarge, reason)}
+	}
 	if len(transcript) == 0 {
 		return Trace{}, errors.Join(ErrUnavailable, errors.New("a leg did not finish in time"))
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,7 +47,7 @@ func TestAValidatorWhoseDiskIsLowTakesOnlyHandOffs(t *testing.T) {
 		if verdict := s.Submit(t.Context(), []*format.Tx{own})[0]; !errors.Is(verdict, ErrDiskLow) {
 			t.Errorf("a client is told %v", verdict)
 		}
-		if reply := must.Get(s.answerSubmit(t.Context(), handOffValidators, encodeTxs([]*format.Tx{passed}))); reply[0] != 0 {
+		if reply := must.Get(s.answerSubmit(t.Context(), handOffValidators, encodeTxs([]*format.Tx{passed}))); len(reply) != 0 {
 			t.Error("a follower is told that its transaction was admitted")
 		}
 		s.receiveHandOff(1, encodeTxs([]*format.Tx{handed}))
@@ -120,4 +121,30 @@ func TestAFollowerAdmitsNothingWithoutAValidator(t *testing.T) {
 			t.Errorf("%s gets %v, and is held: %t", name, err, follower.Holds(tx.ID))
 		}
 	}
+}
+
+func TestAFollowerPassesOverValidatorsThatAreNotCurrent(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, 1, 0)
+	var asked atomic.Int64
+	for _, v := range n.nodes[1:4] {
+		v.AdmitOnlyWhile(func() error { asked.Add(1); return errors.New("cut off") })
+	}
+	sound, follower := n.nodes[0], n.nodes[4]
+	meshtest.Await(n, "a link to the sound validator", func() bool { return follower.network.Up(0) })
+	passedOver := 0
+	meshtest.Await(n, "some to be admitted after a refusal", func() bool {
+		tx, before := newBundle(n.genesisHash, 9), asked.Load()
+		if follower.Submit(t.Context(), []*format.Tx{tx})[0] != nil {
+			return false
+		}
+		sound.mu.Lock()
+		_, admitted := sound.intake.inFlight[tx.ID]
+		sound.mu.Unlock()
+		if !admitted {
+			t.Fatal("a validator that is cut off has admitted it")
+		}
+		passedOver += int(min(asked.Load()-before, 1))
+		return passedOver == 10
+	})
 }

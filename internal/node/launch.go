@@ -2,9 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"time"
 
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/consensus/engine"
 )
 
 // awaitLaunch holds a chain that has not begun until the time of its genesis. It reads the clock
@@ -20,4 +25,31 @@ func (n *node) awaitLaunch(ctx context.Context) bool {
 		}
 	}
 	return true
+}
+
+// A vettedChain does not vote at the first height until the genesis has passed.
+type vettedChain struct {
+	engine.Chain
+	passed *atomic.Bool
+}
+
+func (c vettedChain) MayVote(found, newest format.Height, polka bool) bool {
+	return (newest > 0 || c.passed.Load()) && c.Chain.MayVote(found, newest, polka)
+}
+
+// vetGenesis keeps a validator from founding a chain whose supply would be wrong. It still joins one that has been founded so.
+func (n *node) vetGenesis(chain engine.Chain) engine.Chain {
+	if !n.isValidator() || n.consensus.Newest() > 0 {
+		return chain
+	}
+	vetted := vettedChain{chain, new(atomic.Bool)}
+	go func() {
+		// Whoever needs the file reports any failure to read it, and may be on another machine.
+		if err := n.genesis.CheckAccounts(); errors.Is(err, genesis.ErrListedTwice) {
+			n.log.Error("this validator will not vote for the first height, since the supply would exceed what the accounts hold: make a new genesis", "error", err)
+			return
+		}
+		vetted.passed.Store(true)
+	}()
+	return vetted
 }

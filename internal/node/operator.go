@@ -21,7 +21,7 @@ func (n *node) addAdoption(executor *execute.Executor, lanes *lane.Lanes) {
 		return
 	}
 	c := adoption.Config{
-		Book: n.history.Book(), Executor: executor, Submit: lanes.Submit, NodeKey: n.nodeKey, Logger: n.log,
+		Book: n.history.Book(), Executor: executor, Submit: lanes.Submit, NodeKey: n.nodeKey, Silent: executor.IsUnnamed, Logger: n.log,
 		Operator: func() (format.Address, error) { return provideOperator(n.home) },
 	}
 	if !n.inherited {

@@ -36,7 +36,7 @@ func (n *node) reload(ctx context.Context, d *doorman) error {
 			continue
 		}
 		if err == nil {
-			err = errors.Join(n.reloadFollowers(c.Mesh.Followers), n.reloadAPI(c.API, d))
+			err = n.apply(c, d)
 		}
 		if err == nil {
 			complaint = ""
@@ -69,26 +69,44 @@ func (n *node) reloadFollowers(listed []format.Address) error {
 	return nil
 }
 
-func (n *node) reloadAPI(c config.API, d *doorman) error {
+// apply takes all of a configuration, or none of it. The exception is one that has lost its last member:
+// that may be meant, so the member is revoked, and it may be a truncated file, so no stranger gets in.
+func (n *node) apply(c config.Config, d *doorman) error {
+	certificate, err := n.checkAPI(c.API)
+	if err == nil {
+		if err = markMembers(n.home, c.API); err != nil && len(c.API.Members) == 0 {
+			d.amend(func(t *terms) { t.config.Members, t.unlisted = nil, true })
+		}
+	}
+	if err == nil {
+		err = n.reloadFollowers(c.Mesh.Followers) // the last that can fail
+	}
+	if err != nil {
+		return err
+	}
+	d.server.SetOrigins(c.API.Origins)
+	if d.amend(func(t *terms) { t.config, t.unlisted = c.API, false }) {
+		n.log.Info("whom the API serves has changed", "members", len(c.API.Members), "anyone", d.server.ServesAnyone())
+	}
+	if old := n.certificate.Swap(certificate); old != nil && !reflect.DeepEqual(old.Certificate, certificate.Certificate) {
+		n.log.Info("the API has a new certificate")
+	}
+	return nil
+}
+
+// checkAPI fails unless the running API can take these settings. It returns their certificate, if it has TLS.
+func (n *node) checkAPI(c config.API) (*tls.Certificate, error) {
 	if (c.TLSKey == "") != (n.apiTLS == nil) {
-		return errors.New("turning the API's TLS on or off takes a restart")
+		return nil, errors.New("turning the API's TLS on or off takes a restart")
 	}
 	// Whether a token is safe depends on where the node listens now.
 	running := n.config
 	c.Listen = running.API.Listen
 	running.API = c
-	if err := running.Check(); err != nil {
-		return err
+	if err := running.Check(); err != nil || n.apiTLS == nil {
+		return nil, err
 	}
-	d.server.SetOrigins(c.Origins)
-	unmarked := markMembers(n.home, c)
-	if d.amend(func(t *terms) { t.config, t.unlisted = c, unmarked != nil }) {
-		n.log.Info("whom the API serves has changed", "members", len(c.Members), "anyone", d.server.ServesAnyone())
-	}
-	if n.apiTLS == nil {
-		return unmarked
-	}
-	return errors.Join(unmarked, n.loadCertificate(c))
+	return n.loadCertificate(c)
 }
 
 // openTLS has the API serve the certificate that was last loaded.
@@ -100,7 +118,9 @@ func (n *node) openTLS() error {
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.certificate.Load(), nil },
 		MinVersion:     tls.VersionTLS12,
 	}
-	return n.loadCertificate(n.config.API)
+	certificate, err := n.loadCertificate(n.config.API)
+	n.certificate.Store(certificate)
+	return err
 }
 
 func readKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
@@ -115,13 +135,10 @@ func readKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
 	return tls.X509KeyPair(certificate, key)
 }
 
-func (n *node) loadCertificate(c config.API) error {
+func (n *node) loadCertificate(c config.API) (*tls.Certificate, error) {
 	pair, err := readKeyPair(n.home.Path(c.TLSCertificate), n.home.Path(c.TLSKey))
 	if err != nil {
-		return fmt.Errorf("%w: check api.tls_certificate and api.tls_key in config.toml", err)
+		return nil, fmt.Errorf("%w: check api.tls_certificate and api.tls_key in config.toml", err)
 	}
-	if old := n.certificate.Swap(&pair); old != nil && !reflect.DeepEqual(old.Certificate, pair.Certificate) {
-		n.log.Info("the API has a new certificate")
-	}
-	return nil
+	return &pair, nil
 }

@@ -42,6 +42,7 @@ var statusCodes = []struct {
 	{ErrHeightNotKept, codes.OutOfRange},
 	{ErrBadChunk, codes.DataLoss},
 	{ErrBadQuery, codes.InvalidArgument},
+	{ErrTraceTooLarge, codes.ResourceExhausted},
 	{ErrEarlierRules, codes.FailedPrecondition},
 	{ErrUnavailable, codes.Unavailable},
 	{context.Canceled, codes.Canceled},

@@ -52,6 +52,14 @@ func (b *Branch) Fork() *Branch {
 // first item. A nil branch has had no calls.
 func (b *Branch) Stalled() bool { return b != nil && *b.stalled }
 
+// Failure returns the error of the branch's last call that failed, or nil.
+func (b *Branch) Failure() error {
+	if b == nil {
+		return nil
+	}
+	return b.trail.lost
+}
+
 // Execute runs a request at the end of the branch, and moves the end to the version that
 // results. It sets the request's Parent and Release itself.
 func (b *Branch) Execute(ctx context.Context, request protocol.ExecuteRequest) ([]protocol.Result, error) {
@@ -69,7 +77,7 @@ func (b *Branch) Execute(ctx context.Context, request protocol.ExecuteRequest) (
 		*b.stalled = true
 	}
 	if err != nil {
-		b.trail.lost = true
+		b.trail.lost = err
 		return nil, err
 	}
 	b.trail.add(request, response.Results, time.Since(began))

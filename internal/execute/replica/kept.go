@@ -11,7 +11,7 @@ import (
 type trail struct {
 	first protocol.ExecuteRequest // the setting of its first call
 	calls []trailCall
-	lost  bool // a call has failed, so nobody knows
+	lost  error // of a call that has failed, after which nobody knows
 }
 
 type trailCall struct {
@@ -71,7 +71,7 @@ type kept struct {
 // It keeps nothing that took most of a voter's patience. Voters need as long, and have that time only
 // if the proposer too runs the items again.
 func (b *Branch) Keep(rewind int, patience time.Duration) {
-	if b.trail.lost || !b.owned {
+	if b.trail.lost != nil || !b.owned {
 		return
 	}
 	s, k := b.session, &kept{trail: b.trail, sealed: make(chan struct{})}

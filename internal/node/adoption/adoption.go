@@ -17,7 +17,9 @@ const (
 	// foundingHeights is how long a new network's validators hold out for their programs' newest
 	// rules. After that they all vote for rules 0, and so agree even if their programs differ or are down.
 	foundingHeights = 1000
-	infoTimeout     = time.Second
+	// silentHeights is how long they hold out for an application that too few of them have started. Only that one then gets rules 0.
+	silentHeights = 64
+	infoTimeout   = time.Second
 )
 
 // An Executor follows the chain. See execute.Executor.
@@ -38,7 +40,9 @@ type Config struct {
 	// Programs are the applications, by part, on a new network. On one that an earlier release
 	// has run it is nil: that keeps its rules until its council raises them.
 	Programs []protocol.Application
-	Logger   *slog.Logger
+	// Silent reports whether no megablock has given an application's root yet. Validators agree on that, as their votes must.
+	Silent func(format.Part) bool
+	Logger *slog.Logger
 }
 
 // Run votes until a charter has the validator's operator, or ctx ends. It fails if it has no operator to name.
@@ -72,7 +76,7 @@ func Run(ctx context.Context, c Config) error {
 func (c Config) vote(ctx context.Context, operator format.Address, height format.Height) (expiry format.Height, err error) {
 	var programs []order.Program
 	if height <= foundingHeights && !c.Book.Newest().Adopted() {
-		if programs, err = c.newestPrograms(ctx); err != nil {
+		if programs, err = c.newestPrograms(ctx, height); err != nil {
 			return 0, err
 		}
 	}
@@ -91,10 +95,14 @@ func (c Config) vote(ctx context.Context, operator format.Address, height format
 	return draft.Expiry, nil
 }
 
-func (c Config) newestPrograms(ctx context.Context) (programs []order.Program, _ error) {
+func (c Config) newestPrograms(ctx context.Context, height format.Height) (programs []order.Program, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, infoTimeout)
 	defer cancel()
-	for _, application := range c.Programs {
+	for part, application := range c.Programs {
+		if height > silentHeights && c.Silent(format.Part(part)) {
+			programs = append(programs, order.Program{})
+			continue
+		}
 		info, err := application.Info(ctx)
 		if err != nil {
 			return nil, err

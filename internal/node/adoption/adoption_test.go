@@ -36,7 +36,7 @@ func (c *chain) Await(_ context.Context, height format.Height) error {
 	if height > 2*foundingHeights {
 		return errors.New("the test has ended")
 	}
-	s := must.Get(c.Order(0, c.batches).Settle([]int{0}, nil))
+	s := must.Get(c.Order(0, c.batches).Settle(make([]int, len(c.book.Genesis().Applications)), nil))
 	c.batches = nil
 	c.Advance(s)
 	if charter := s.Record(nil, 1).Announced(); charter != nil {
@@ -74,10 +74,25 @@ func TestAValidatorVotesUntilItHasAnOperator(t *testing.T) {
 		c, operator := &chain{State: order.New(g), book: genesis.NewBook(g), lose: want.lost}, format.Address{1}
 		err := Run(t.Context(), Config{
 			Book: c.book, Executor: c, Submit: c.Submit, NodeKey: certificatetest.Key(0), Logger: slog.New(slog.DiscardHandler),
+			Silent:   func(format.Part) bool { return false },
 			Operator: func() (format.Address, error) { return operator, nil }, Programs: []protocol.Application{program{chain: c, from: want.from}},
 		})
 		if got := c.book.Newest(); err != nil || got.Operators[0].Key != operator || got.Applications[0].Rules != want.rules || c.sent != want.lost+1 {
 			t.Errorf("%s: after %d votes the charter is %+v, %v", name, c.sent, got, err)
 		}
+	}
+}
+
+func TestASilentApplicationKeepsNoOtherFromItsRules(t *testing.T) {
+	g := &genesis.Genesis{Window: 20, Validators: certificatetest.Validators(1), Applications: []genesis.Application{{Name: "dead"}, {Name: "sound"}}}
+	c := &chain{State: order.New(g), book: genesis.NewBook(g)}
+	must.Do(Run(t.Context(), Config{
+		Book: c.book, Executor: c, Submit: c.Submit, NodeKey: certificatetest.Key(0), Logger: slog.New(slog.DiscardHandler),
+		Operator: func() (format.Address, error) { return format.Address{1}, nil },
+		Programs: []protocol.Application{program{chain: c, from: 3 * foundingHeights}, program{chain: c}},
+		Silent:   func(part format.Part) bool { return part == 0 },
+	}))
+	if got := c.book.Newest(); got.Start > 2*silentHeights || got.Applications[0].Rules != 0 || got.Applications[1].Rules != 1 {
+		t.Errorf("the first charter is %+v", got)
 	}
 }

@@ -151,7 +151,10 @@ func (s *State) Try(time int64, tx *format.Tx) format.Outcome {
 	if _, _, outcome := s.find(format.Position{}, tx, 1); outcome.Status == format.Rejected {
 		return outcome
 	}
-	t := s.sit(time)
+	return s.sit(time).try(tx)
+}
+
+func (t *sitting) try(tx *format.Tx) format.Outcome {
 	if outcome := t.claim(tx); outcome.Status != format.Applied || !tx.IsNode() {
 		return outcome
 	}

@@ -11,4 +11,7 @@
 **Tried in vain.** At first the ledger refused it too, for lists that were written by other means. A tester of that change showed that a chain which had been founded so could then never start a ledger without data again.
 To count the account once would give such a chain another first root. So its supply stays too high.
 
-**Test.** `TestAGenesisFundsNoAccountTwice`. The fix costs nothing.
+**Lists that are written by other means** (K58) still started at 5083a1bd. A validator now does not vote for the first height with one, which no replay asks of it. That costs one sort at a launch.
+The supply of a chain that was already founded so stays too high: to correct it takes new rules of the ledger.
+
+**Tests.** `TestAGenesisFundsNoAccountTwice`, `TestNoChainIsFoundedWithAnAccountListedTwice`.
