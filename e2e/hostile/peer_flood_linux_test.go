@@ -138,7 +138,7 @@ func (a *arsenal) consensus(*intruder) meshFrame {
 	}
 	return anyOf(
 		frameOf(wire.VoteTopic, statement.Append(nil)), frameOf(wire.PassTopic, turn.Append(nil)), frameOf(wire.RollTopic, turn.Append(nil)),
-		frameOf(newestTopic, nil))
+		frameOf(newestTopic, nil), frameOf(wire.ValidTopic, nil))
 }
 
 func (a *arsenal) greeting(*intruder) meshFrame {

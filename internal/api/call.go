@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -342,7 +343,7 @@ func (c *call) send(patience time.Duration, write func() error) {
 	defer cancel()
 	closing := make(chan *time.Timer, 1)
 	stop := context.AfterFunc(ctx, func() {
-		timer := time.AfterFunc(resetWait, c.connection.close)
+		timer := time.AfterFunc(cmp.Or(c.connection.resetWait, resetWait), c.connection.close)
 		_ = http.NewResponseController(c.ResponseWriter).SetWriteDeadline(time.Now()) // fails only if a decorator hides the connection
 		closing <- timer
 	})

@@ -20,6 +20,8 @@ type connection struct {
 	holder fair.Holder
 	host   *host // its address, or the last member that used it; guarded by the lock of the table
 	quotas *quotas
+	// resetWait is zero for the constant of that name.
+	resetWait time.Duration
 
 	calls    atomic.Int32 // under way
 	lastUsed atomic.Int64 // in Unix nanoseconds
@@ -66,6 +68,8 @@ type connectionTable struct {
 	serial uint64
 	open   map[net.Conn]*connection
 	hosts  map[string]*host
+
+	resetWait time.Duration // of new connections; only tests set it
 }
 
 func (t *connectionTable) add(socket net.Conn) *connection {
@@ -83,7 +87,7 @@ func (t *connectionTable) add(socket net.Conn) *connection {
 	h := t.hosts[name]
 	h.connections++
 	t.serial++
-	c := &connection{socket: socket, holder: fair.Holder{Host: name, Connection: t.serial}, host: h, quotas: h.quotas.below(connectionLimits)}
+	c := &connection{socket: socket, holder: fair.Holder{Host: name, Connection: t.serial}, host: h, quotas: h.quotas.below(connectionLimits), resetWait: t.resetWait}
 	c.lastUsed.Store(time.Now().UnixNano())
 	t.open[socket] = c
 	return c

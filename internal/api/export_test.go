@@ -39,3 +39,10 @@ func (s *Server) HoardReplies(ctx context.Context) context.Context {
 	context.AfterFunc(ctx, claim.Release)
 	return ctx
 }
+
+// AwaitResets keeps new connections open however long a starved machine takes to reset one of their streams.
+func (s *Server) AwaitResets() {
+	s.connections.mu.Lock()
+	defer s.connections.mu.Unlock()
+	s.connections.resetWait = time.Hour
+}

@@ -239,6 +239,7 @@ func TestMegablocksAreEncodedInTurn(t *testing.T) {
 	// With few threads, calls would take turns for want of one, and prove nothing.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(64))
 	chain, node := start(t)
+	node.Server.AwaitResets()
 	request := fmt.Appendf(nil, `{"height": %d, "withTransactions": true}`, commitMegabytes(chain, 4))
 	mostEncoding := watch(20*time.Millisecond, encodingJSON)
 	defer func() {
@@ -268,6 +269,7 @@ func TestRepliesCountWhileTheyGrow(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	const connections, calls = 4, 1000
 	chain, node := start(t)
+	node.Server.AwaitResets()
 	for i := range uint64(1024) { // for long paths
 		chain.Offer(chain.Sign(i, 5, sink))
 	}

@@ -88,7 +88,7 @@ func (s *sender) noteHeight(now time.Time) time.Duration {
 // send makes our lane.
 func (l *Lanes) send(ctx context.Context) error {
 	s := l.sender
-	timer := time.NewTimer(0)
+	timer := time.NewTimer(time.Nanosecond) // In fake time, a timer that is due at once can crash the race detector.
 	defer timer.Stop()
 	for woken := l.sealable; ; {
 		select {

@@ -58,7 +58,7 @@ func TestARestartAfterAFailedSyncReleasesNoSignatureThatIsOnlyInTheCache(t *test
 	_ = shell("dd if=/dev/zero of=pool/others bs=4k")
 	_, err := s.Sign(prevote(2, "one"), false)
 	if do(s.Close()); !errors.Is(err, ErrDisk) {
-		t.Skipf("the sync has not failed: %v", err)
+		t.Fatalf("the volume had no room for the record, and the signer says: %v", err)
 	}
 	do(os.Remove(filepath.Join(root, "pool", "others")))
 	file := must.Get(os.OpenFile(image, os.O_WRONLY, 0))

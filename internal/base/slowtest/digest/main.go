@@ -3,7 +3,8 @@
 //
 //	pass|fail|skip SECONDS PACKAGE TEST
 //
-// A package that fails has a line too. The seconds are the test's own or its slowest subtest's,
+// A subtest's line begins with subpass, subfail or subskip. A package that fails has a line too.
+// The seconds are the test's own or its slowest subtest's,
 // and leave out waits for a turn at the machine.
 //
 // A failed test's messages that begin with "background: " are printed first, so that its own stand next to its verdict.
@@ -132,7 +133,9 @@ func (all tests) end(e event, out, results io.Writer) {
 	if top, _, isSubtest := strings.Cut(e.Test, "/"); isSubtest {
 		parent := all.get(top)
 		parent.subtests = max(parent.subtests, seconds)
-	} else if e.Test != "" || e.Action == "fail" {
+		e.Action = "sub" + e.Action
+	}
+	if e.Test != "" || e.Action == "fail" {
 		fmt.Fprintf(results, "%s %.1f %s %s\n", e.Action, seconds, e.Package, e.Test)
 	}
 }

@@ -28,7 +28,7 @@ func TestOnlyFailuresAreShownAndWaitsAreNotCounted(t *testing.T) {
 	if want := "ok  \ta\t11.000s\nwrong\n--- UNFINISHED: TestC\npanic: timed out\nFAIL b\nc.go: syntax error\n"; out.String() != want {
 		t.Errorf("it prints %q, want %q", &out, want)
 	}
-	if want := "pass 3.0 a TestA\nfail 1.0 b TestB\nfail 2.0 b \n"; results.String() != want {
+	if want := "subpass 3.0 a TestA/x\npass 3.0 a TestA\nfail 1.0 b TestB\nfail 2.0 b \n"; results.String() != want {
 		t.Errorf("the results are %q, want %q", &results, want)
 	}
 }
