@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/unreleased"
 )
 
 // The formats that a charter can name.
@@ -18,6 +19,8 @@ const (
 	FormatGenesis = 1
 	// Format is the newest that this release follows.
 	Format = 2
+	// Format3 has the rules of ordering that would change an old chain's results. Only tests can reach it yet.
+	Format3 = 3
 )
 
 // Limits on a charter.
@@ -164,7 +167,7 @@ func ParseCharter(b []byte) (*Charter, error) {
 		r.Tag(tagCharter, "a charter")
 		r.Fill(c.Previous[:])
 		c.Start, c.Format = format.Height(r.Uint()), r.Uint()
-		if c.Format != Format {
+		if c.Format != Format && (c.Format != Format3 || !unreleased.Format3()) {
 			r.Fail("a charter of format %d, where this release follows format %d", c.Format, Format)
 		}
 		r.Fill(c.Council[:])

@@ -95,11 +95,22 @@ func (c *Charter) Price(tx *format.Tx) uint64 {
 			return 0
 		}
 	}
-	// Seals with times leave the sender open, so anyone could send those again and again.
-	if tx.IsNode() && (c.governs(tx.Sender()) || c.governs(tx.Actor(0)) && !tx.Sections().HasTimes()) {
+	if _, free := c.Governor(tx); free {
 		return 0
 	}
 	return uint64(len(tx.Signed()))*c.BytePrice + uint64(len(tx.Legs))*sum
+}
+
+// Governor returns the account for whose sake a transaction is free, if there is one.
+func (c *Charter) Governor(tx *format.Tx) (_ format.Address, found bool) {
+	if !tx.IsNode() {
+		return format.Address{}, false
+	}
+	if c.governs(tx.Sender()) {
+		return tx.Sender(), true
+	}
+	// Seals with times leave the sender open, so anyone could send those again and again.
+	return tx.Actor(0), c.governs(tx.Actor(0)) && !tx.Sections().HasTimes()
 }
 
 // governs reports whether an account's node legs are free, so that no price and no stranger can stop an amendment.

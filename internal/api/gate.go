@@ -101,7 +101,8 @@ func (s *Server) gate(next http.Handler) http.Handler {
 		if r.ProtoMajor < 2 {
 			w.Header().Set(apicodec.HTTP1Header, "true")
 		}
-		s.allowOrigin(w, r)
+		r, done := s.allowOrigin(w, r)
+		defer done()
 		why := s.serve(w, r, next)
 		if why == nil {
 			return

@@ -1,8 +1,11 @@
 package execute
 
 import (
+	"context"
+
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/engine/contract"
 )
 
 // SendNotice lets a test play a faulty proposer.
@@ -26,4 +29,12 @@ func (x *Executor) HeldWeight(height format.Height) int {
 func (x *Executor) ReadDecided(height format.Height) (block any, weight int) {
 	read := must.Get(x.readDecided(height))
 	return read, read.items() * itemBytes
+}
+
+// ObjectionTo returns why this node refuses a megablock with a transcript and no cut, whose node's sub-block is right.
+func (x *Executor) ObjectionTo(ctx context.Context, round contract.Round, transcript []byte) error {
+	m := format.Manifest{Height: round.Height, Time: round.Time, Transcript: format.Sum(transcript), Apps: make([]format.SubBlock, len(x.apps()))}
+	m.Node = must.Get(x.current().plan(&m, nil, transcript)).settlement.Node
+	m.Root = m.CombinedRoot()
+	return x.verify(ctx, round, m.Encode())
 }

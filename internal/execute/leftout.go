@@ -60,7 +60,7 @@ func (h *openHeight) neglected() (apps bundle.Set) {
 		if legless.Within(apps) {
 			break
 		}
-		if b.Apps.Within(ready) && !slices.Contains(h.before.Overruns, b.Position) {
+		if b.Apps.Within(ready) && !b.IsLate(h.before.Time) && !slices.Contains(h.before.Overruns, b.Position) {
 			apps |= b.Apps & legless
 		}
 	}

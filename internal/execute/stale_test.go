@@ -2,6 +2,7 @@ package execute_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,5 +42,36 @@ func TestTheDoorHoldsBackAnExpiredFileUntilTheChainKnowsTheTime(t *testing.T) {
 				t.Errorf("with %v to live by the chain's time, a minute ago: got %v, want %v", life, err, want)
 			}
 		}
+	})
+}
+
+func TestABundleThatHasWaitedPastItsEndNeverRuns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, account := newCharteredCluster(t, 1, 1, 1, 1), format.AddressOf(founders[0])
+		goodFor := func(heights format.Height) *format.Tx {
+			s := specimen{Draft: c.draft(leg("a", "unknown", 0, 0), leg("b", "touch", 0, 0))}
+			s.actFor(account, account)
+			s.Actors, s.Reference, s.NotBefore, s.NotAfter = []uint8{0, 0}, uint64(heights), 1, c.timeOf(c.Newest()+heights)
+			return must.Get(s.Blank(account))
+		}
+		short, lasting := goodFor(1), goodFor(100)
+		for _, n := range c.nodes {
+			n.process("a").stall(2 * time.Second)
+		}
+		c.enqueue([]*format.Tx{short, lasting})
+		c.decideAsOne(0)
+		time.Sleep(2 * time.Second)
+
+		// A faulty proposer runs it as one would whose time has not moved on.
+		entry := format.Entry{Bundle: format.Position{Ordered: c.Newest()}, Outcome: format.Reject(0, format.CodeBadCall, "")}
+		transcript := format.Transcript{entry}.Encode()
+		c.Publish(transcript)
+		if err := c.nodes[1].ObjectionTo(t.Context(), c.round(0), transcript); err == nil || !strings.Contains(err.Error(), "not_after") {
+			t.Errorf("a voter's objection is %v", err)
+		}
+		for height := range 21 {
+			c.decideAsOne(height % 4)
+		}
+		c.expect(c.nodes[0], []format.ID{short.ID, lasting.ID}, "0 expired", "0 unknown_method")
 	})
 }

@@ -105,7 +105,8 @@ type sitting struct {
 	genesis   *genesis.Genesis
 	height    format.Height
 	time      int64
-	asCouncil bool // the leg that is running is the council's
+	asCouncil bool            // the leg that is running is the council's
+	governor  *format.Address // for whose sake that leg is free, if it has a ration of its own
 
 	draft   *genesis.Charter              // what this height will announce, or nil
 	changed map[format.Address]format.Row // by the transactions that have applied
@@ -123,11 +124,20 @@ func (s *State) sit(time int64) *sitting {
 	return t
 }
 
+// hasFormat3 reports whether the height runs under [genesis.Format3].
+func (t *sitting) hasFormat3() bool { return t.charter(t.height).Format >= genesis.Format3 }
+
 // run runs a transaction's node legs, all or none.
 func (t *sitting) run(tx *format.Tx) format.Outcome {
 	attempt := *t
 	attempt.sender = tx.Sender()
+	if t.hasFormat3() {
+		if governor, free := t.charter(t.height).Governor(tx); free {
+			attempt.governor = &governor
+		}
+	}
 	outcome := attempt.runLegs(tx)
+	attempt.governor = nil
 	switch outcome.Status {
 	case format.Applied:
 		*t = attempt

@@ -11,6 +11,10 @@ import (
 // account's references. It bounds the work of using one, and the row's own limit bounds the record.
 const rangesInCut = 256
 
+// Under format 3, a reference above freeReferences lies at most referenceStride above the account's highest.
+// So no holder of a key can use up the numbers that its successors need.
+const freeReferences, referenceStride uint64 = 1 << 63, 1 << 20
+
 // authorize rejects a transaction whose keys are not those of its accounts. Lanes have checked that the keys signed.
 func authorize(tx *format.Tx, lockOf func(format.Address) format.Address) format.Outcome {
 	sections, sender := tx.Sections(), tx.Sender()
@@ -61,7 +65,7 @@ func (t *sitting) relock(actor format.Address, args format.Values) fault {
 	if lock == (format.Address{}) {
 		return reject(format.CodeBadCall, "nobody could sign for the zero address")
 	}
-	if f := t.ration(format.Address{}, 1, MaxRowLegs); f != nil {
+	if f := t.rationRowLeg(); f != nil {
 		return f
 	}
 	row, f := t.enrol(actor, t.sender)
@@ -95,7 +99,7 @@ func (t *sitting) enrol(account, sender format.Address) (format.Row, fault) {
 	case c.RowPrice-quota > payer.Credit:
 		return format.Row{}, reject(format.CodeNoCredit, "the account needs a row, which costs %d: have a sender with credit send this, or open one", c.RowPrice)
 	}
-	if f := t.ration(format.Address{}, 1, MaxRowLegs); f != nil {
+	if f := t.rationRowLeg(); f != nil {
 		return format.Row{}, f
 	}
 	if c.RowPrice > 0 {
@@ -115,6 +119,12 @@ func (t *sitting) claim(tx *format.Tx) format.Outcome {
 	}
 	if s := tx.Sections(); s.HasTimes() && (t.time < s.NotBefore || t.time > s.NotAfter) {
 		return *reject(format.CodeUntimely, "it was ordered at %d, outside its times of %d to %d", t.time, s.NotBefore, s.NotAfter)
+	}
+	if reference > freeReferences && t.hasFormat3() {
+		row, _ := t.row(holder)
+		if highest := max(row.Highest(), freeReferences); reference-referenceStride > highest {
+			return *reject(format.CodeUnsupported, "the account's next reference is at most %d above %d", referenceStride, highest)
+		}
 	}
 	row, f := t.enrol(holder, tx.Sender())
 	if f != nil {

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/unreleased"
 )
 
 // A Program is the rules that the first charter should give an application.
@@ -37,6 +38,9 @@ func parsePrograms(encoded []byte) ([]Program, error) {
 	})
 }
 
+// firstFormat is that of every first charter. To raise it would change the first charter of each old chain.
+const firstFormat = 2
+
 // adopt names a validator's operator, which a node key may do only until a charter has one.
 // While there is no charter it also votes for the first.
 func (t *sitting) adopt(actor format.Address, args format.Values) fault {
@@ -63,7 +67,7 @@ func (t *sitting) adopt(actor format.Address, args format.Values) fault {
 		return reject(format.CodeUnsupported, "%v", err)
 	}
 	t.draft, t.votes = t.newest.Clone(), nil
-	t.draft.Format = genesis.Format
+	t.draft.Format = firstFormat
 	for part, p := range programs {
 		t.draft.Applications[part].Rules, t.draft.Applications[part].Schema = p.Rules, p.Schema
 	}
@@ -158,6 +162,8 @@ func (t *sitting) set(_ format.Address, args format.Values) fault {
 	case name == "council" && value.Kind == address:
 		c.Council = value.Address()
 		_, f = t.provide(c.Council)
+	case name == "format" && value == format.Uint(genesis.Format3) && unreleased.Format3():
+		c.Format = genesis.Format3
 	case name == "quarantine" && (value == format.Text("on") || value == format.Text("off")):
 		c.Quarantine = value.Data == "on"
 	case name == "row_price" && value.Kind == number:
@@ -197,6 +203,9 @@ func (t *sitting) install(_ format.Address, args format.Values) fault {
 	}
 	first := t.genesis.FirstPrices()
 	tenant.Config, tenant.LegPrice, tenant.PublicRate = config.Bytes(), first.Leg, first.PublicRate
+	if t.hasFormat3() && tenant.ConfigDepth() > genesis.MaxConfigDepth {
+		return reject(format.CodeBadCall, "a config has at most %d levels", genesis.MaxConfigDepth)
+	}
 	c.Applications = append(c.Applications, tenant)
 	return nil
 }

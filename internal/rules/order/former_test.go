@@ -1,6 +1,11 @@
 package order_test
 
 import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"tidewater.example/megablock/format"
@@ -27,5 +32,51 @@ func TestAPricedChainOfFormat2KeepsItsRoots(t *testing.T) {
 	}
 	if sum.String() != "c72edbb847777b788d299d192c32d731515f6243c0db0085a5ecb5b29f553ab7" {
 		t.Errorf("the roots sum to %s", sum)
+	}
+}
+
+// Even a rejection's words are in a root. The sum is the one that 5083a1bd computes.
+func TestNodeLegsOfFormat2KeepTheirResults(t *testing.T) {
+	g, dice := named(t, 1, 1), rand.NewPCG(1, 2)
+	pick := func(options ...any) any { return options[dice.Uint64()%uint64(len(options))] }
+	keys := []any{byte(1), byte(2), byte(100), byte(200), byte(200), byte(201), byte(201)}
+	address := func() any {
+		return pick(format.Address{}, account(1), account(100), g.Charter().Roster[0].ConsensusKey, account(byte(dice.Uint64())), account(byte(dice.Uint64())))
+	}
+	number := func() any { return pick(0, 1, 3, 16, 1<<40, format.Uint(math.MaxUint64)) }
+	validator := func() any { return pick("v0", "v0", "v2", "") }
+	value := func() any {
+		return pick(number(), number(), "on", "suspended", "running", format.Bytes(make([]byte, 32)))
+	}
+	deep := strings.Repeat("[", 100) + strings.Repeat("]", 100)
+	calls := func() []any {
+		return []any{
+			leg("adopt", address(), format.Bytes([]byte{0})), leg("open", address()), leg("lock", pick(format.Address{}, 7)), leg("give", address(), number()),
+			leg("grant", address(), number(), number(), number()), leg("nothing"), leg("vote", number()),
+			leg("set", pick("format", "quarantine", "row_price", "growth_price", "max_rows", "council"), value()),
+			leg("application", pick("a", "z"), pick("rules", "schema", "state", "time_share", "byte_share", "max_growth", "free_growth", "public_rate"), value()),
+			leg("install", pick("a", "z", ""), number(), pick("bundles", "singles_only", ""), pick("", "{", deep)),
+			leg("add", validator(), address(), address(), address(), pick("", "host:1"), ""), leg("remove", pick("v2", "v9")),
+			leg("validator", pick("v2", "v9"), pick("power", "operator"), pick(number(), address())),
+			leg("rotate", validator(), address(), address()), leg("move", validator(), pick("", "host:1"), pick("", "no URL")),
+		}
+	}
+	var sum format.Hash
+	seen := map[string]bool{}
+	for range 1000 {
+		var txs []*format.Tx
+		for range 3 {
+			legs := []format.Leg{pick(calls()...).(format.Leg), pick(calls()...).(format.Leg)}[:pick(1, 1, 2).(int)]
+			reference := pick(uint64(0), uint64(0), uint64(0), dice.Uint64()%100, math.MaxUint64-dice.Uint64()%100).(uint64)
+			txs = append(txs, g.referring(pick(keys...).(byte), reference, legs...), g.vote(0, legs...), g.vote(1, legs...))
+		}
+		for _, code := range g.order(txs...) {
+			seen[code] = true
+		}
+		g.time += 200_000
+		sum = format.Sum(slices.Concat(sum[:], g.last.Node.Root[:], g.last.Node.Results[:]))
+	}
+	if sum.String() != "" {
+		t.Errorf("the roots sum to %s, after %d charters and the codes %q", sum, len(g.book.Charters()), slices.Sorted(maps.Keys(seen)))
 	}
 }

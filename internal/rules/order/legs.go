@@ -23,6 +23,14 @@ func (t *sitting) ration(whose format.Address, legs, limit int) fault {
 	return nil
 }
 
+// rationRowLeg counts a leg that changes rows. One that is free must not use up what others pay for.
+func (t *sitting) rationRowLeg() fault {
+	if t.governor != nil {
+		return t.ration(*t.governor, 1, MaxVoterLegs)
+	}
+	return t.ration(format.Address{}, 1, MaxRowLegs)
+}
+
 // A fault is why a node leg does not apply. Nil is none.
 type fault = *format.Outcome
 

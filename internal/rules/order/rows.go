@@ -53,7 +53,7 @@ func (t *sitting) ownRow(actor format.Address) (format.Row, fault) {
 	if !ok {
 		return row, reject(format.CodeNoRow, "the account that acts has no row")
 	}
-	return row, t.ration(format.Address{}, 1, MaxRowLegs)
+	return row, t.rationRowLeg()
 }
 
 // open gives an account a row, at the actor's cost: first from its quota, and then from its credit.

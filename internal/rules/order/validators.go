@@ -1,6 +1,7 @@
 package order
 
 import (
+	"slices"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -114,8 +115,9 @@ func (t *sitting) amendOwn(actor format.Address, name string, change func(v *gen
 func (t *sitting) rotate(actor format.Address, args format.Values) fault {
 	return t.amendOwn(actor, args[0].Data, func(v *genesis.Validator) fault {
 		consensus, node := args[1].Address(), args[2].Address()
+		restored := t.hasFormat3() && slices.ContainsFunc(t.newest.Roster, func(old genesis.Validator) bool { return old.ConsensusKey == consensus })
 		// A node key must never pass between slots in one step, or a connection could be taken for either.
-		if consensus == v.ConsensusKey || t.newest.Roster.SlotOf(node) >= 0 {
+		if consensus == v.ConsensusKey || restored || t.newest.Roster.SlotOf(node) >= 0 {
 			return reject(format.CodeBadCall, "both keys must be new")
 		}
 		v.ConsensusKey, v.NodeKey = consensus, node

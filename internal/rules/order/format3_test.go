@@ -1,0 +1,101 @@
+package order_test
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/unreleased"
+	"tidewater.example/megablock/internal/rules/order"
+)
+
+func TestNoRealNetworkReachesFormat3(t *testing.T) {
+	g := adopted(t, 1)
+	_, unknown := order.Preview(g.genesis, g.Charter(), []format.Leg{leg("set", "nothing", 3)})
+	if _, got := order.Preview(g.genesis, g.Charter(), []format.Leg{leg("set", "format", 3)}); got != unknown || got.Status != format.Rejected {
+		t.Errorf("the motion is %v, want %v", got, unknown)
+	}
+	c := g.Charter().Clone()
+	c.Format = genesis.Format3
+	if _, err := genesis.ParseCharter(c.Encode()); err == nil {
+		t.Error("this release would follow a later one's format 3")
+	}
+	unreleased.AllowFormat3(t)
+	must.Get(genesis.ParseCharter(c.Encode()))
+	if first := adopted(t, 1).Charter(); first.Format != 2 {
+		t.Errorf("a first charter has format %d", first.Format)
+	}
+}
+
+// awaitsFormat3 stages a bug twice: as a known one under the format that real networks have, and as a mended one under format 3.
+func awaitsFormat3(t *testing.T, what string, found func() *governed, shows func(*governed) bool) {
+	if bug := knownbug.Expect(t, what); shows(found()) {
+		bug.Errorf("it shows under format 2")
+	}
+	unreleased.AllowFormat3(t)
+	g := found()
+	if g.enact(leg("set", "format", 3)); shows(g) {
+		t.Errorf("under format 3 %s", what)
+	}
+}
+
+func TestTwoRotationsCannotChangeOnlyTheNodeKey(t *testing.T) {
+	awaitsFormat3(t, "a node key can change alone", func() *governed { return named(t, 1, 1) }, func(g *governed) bool {
+		g.time = order.RotationPause.Milliseconds()
+		old := g.Charter().Roster[0]
+		g.order(g.sign(operatorKey(0), leg("rotate", "v0", account(1), account(2)), leg("rotate", "v0", old.ConsensusKey, account(3))))
+		now := g.book.Newest().Roster[0]
+		if now == old {
+			g.want("", g.sign(operatorKey(0), leg("rotate", "v0", account(1), account(2))))
+		}
+		return now.ConsensusKey == old.ConsensusKey && now.NodeKey != old.NodeKey
+	})
+}
+
+func TestAKeyCannotUseUpItsAccountsReferences(t *testing.T) {
+	awaitsFormat3(t, "a key can use up its account's references", func() *governed { return adopted(t, 1) }, func(g *governed) bool {
+		for _, first := range []uint64{0, 1} {
+			for below := first; below <= 2*format.DefaultRanges; below += 2 {
+				g.order(g.referring(1, 1<<63-below, legA), g.referring(1, math.MaxUint64-below, legA))
+			}
+		}
+		next := g.Row(account(1)).Highest() + 1
+		if next == 0 {
+			row := g.Row(account(1))
+			return len(row.Used) == 1 && row.Used[0].Gap == 0
+		}
+		g.want("", g.referring(1, next, leg("lock", account(2))))
+		return false
+	})
+}
+
+func TestANodeKeysFreeLegsKeepNobodyFromChangingKeys(t *testing.T) {
+	found := func() *governed {
+		return priced(t, &genesis.Prices{Byte: 1, Leg: 100, FounderRows: 1, FounderRate: 1000, FounderCredit: 1e6}, account(1))
+	}
+	awaitsFormat3(t, "a node key's free legs use up everybody's ration", found, func(g *governed) bool {
+		var cut []*format.Tx
+		for range order.MaxRowLegs {
+			cut = append(cut, g.sign(nodeKey(0), leg("give", format.AddressOf(nodeKey(0)), 0)))
+		}
+		return g.order(append(cut, g.sign(keyOf(1), leg("lock", account(2))))...)[len(cut)] != ""
+	})
+}
+
+func TestFormat3BoundsTheDepthOfAConfig(t *testing.T) {
+	unreleased.AllowFormat3(t)
+	g := adopted(t, 1)
+	install := func(name string, depth int) format.Leg {
+		return leg("install", name, 1, "bundles", strings.Repeat("[", depth)+strings.Repeat("]", depth))
+	}
+	if _, outcome := order.Preview(g.genesis, g.Charter(), []format.Leg{install("deep", 1000)}); outcome.Status != format.Applied {
+		t.Errorf("under format 2 it is %v", outcome)
+	}
+	g.enact(leg("set", "format", 3))
+	g.want(format.CodeBadCall, g.vote(0, install("deep", genesis.MaxConfigDepth+1)))
+	g.want("", g.vote(0, install("deep", genesis.MaxConfigDepth)))
+}
