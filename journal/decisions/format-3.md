@@ -20,4 +20,4 @@ The format should change once. **It is incomplete, so no real network can reach 
 | A new network starts with it, and `status` asks an old one for the motion. | | Not built |
 
 Each test in `internal/rules/order/format3_test.go` that is marked as a known bug shows it under format 2, and its absence under format 3.
-`TestNodeLegsOfFormat2KeepTheirResults` orders 9,000 random transactions of node legs, and compares the roots with those that 5083a1bd computes.
+`TestNodeLegsOfFormat2KeepTheirResults` orders nearly 9,000 random transactions of node legs, and compares the roots with those that 5083a1bd computes.

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 // An archive replays such a chain, whose charters have no node_price. The sum is the one that d4fbce41 computes.
@@ -37,6 +38,7 @@ func TestAPricedChainOfFormat2KeepsItsRoots(t *testing.T) {
 
 // Even a rejection's words are in a root. The sum is the one that 5083a1bd computes.
 func TestNodeLegsOfFormat2KeepTheirResults(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	g, dice := named(t, 1, 1), rand.NewPCG(1, 2)
 	pick := func(options ...any) any { return options[dice.Uint64()%uint64(len(options))] }
 	keys := []any{byte(1), byte(2), byte(100), byte(200), byte(200), byte(201), byte(201)}
@@ -68,7 +70,10 @@ func TestNodeLegsOfFormat2KeepTheirResults(t *testing.T) {
 		for range 3 {
 			legs := []format.Leg{pick(calls()...).(format.Leg), pick(calls()...).(format.Leg)}[:pick(1, 1, 2).(int)]
 			reference := pick(uint64(0), uint64(0), uint64(0), dice.Uint64()%100, math.MaxUint64-dice.Uint64()%100).(uint64)
-			txs = append(txs, g.referring(pick(keys...).(byte), reference, legs...), g.vote(0, legs...), g.vote(1, legs...))
+			txs = append(txs, g.referring(pick(keys...).(byte), reference, legs...), g.vote(0, legs...))
+			if !slices.ContainsFunc(legs, func(l format.Leg) bool { return strings.Contains(string(l.Call), "install") }) { // This chain cannot widen.
+				txs = append(txs, g.vote(1, legs...))
+			}
 		}
 		for _, code := range g.order(txs...) {
 			seen[code] = true
@@ -76,7 +81,7 @@ func TestNodeLegsOfFormat2KeepTheirResults(t *testing.T) {
 		g.time += 200_000
 		sum = format.Sum(slices.Concat(sum[:], g.last.Node.Root[:], g.last.Node.Results[:]))
 	}
-	if sum.String() != "" {
+	if sum.String() != "077d113f43fa7beafbba7780a747094bd0007a5edd7856ab3a073fb7e7b80c18" {
 		t.Errorf("the roots sum to %s, after %d charters and the codes %q", sum, len(g.book.Charters()), slices.Sorted(maps.Keys(seen)))
 	}
 }
