@@ -140,7 +140,8 @@ func (g *gateway) ask(ctx context.Context, path string, data []byte, height form
 	question := client.Query{Application: g.Application, Call: append([]byte(path+"?"), data...), Unproven: true}
 	answer, err := g.Network.Query(ctx, question, client.ReadOptions{Height: height})
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == apiv1.ErrorCode_ERROR_CODE_QUERY_REJECTED {
-		return &abcitypes.ResponseQuery{Code: codeIn(refusal.Message), Log: refusal.Message, Height: int64(refusal.Height)}, nil
+		// A refusal has the node's newest height, and not the one that was read.
+		return &abcitypes.ResponseQuery{Code: codeIn(refusal.Message), Log: refusal.Message, Height: int64(height)}, nil
 	} else if err != nil {
 		return nil, err
 	}

@@ -18,7 +18,11 @@ const (
 	maxPending = 1024
 )
 
-var errFull = errors.New("mempool is full: the transaction was not sent")
+// These begin with CometBFT's words, which clients look for.
+var (
+	errFull     = errors.New("mempool is full: the transaction was not sent")
+	errRepeated = errors.New("tx already exists in cache: it was not sent again, and a lookup gives the first result")
+)
 
 // A delivery is a transaction on its way.
 type delivery struct {
@@ -50,6 +54,9 @@ func (o *outbox) post(tx types.Tx, send func(types.Tx, terms) (*results.ResultTx
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if known, pending := o.findLocked(d.hash); pending || known != nil && known.result.TxResult.IsOK() {
+		if !d.isCosmos { // Without a sequence, the same bytes may be meant to apply again.
+			return nil, errRepeated
+		}
 		return known, nil
 	}
 	if len(o.pending) == maxPending {

@@ -134,7 +134,7 @@ func (c *chain) Query(_ context.Context, q client.Query, _ client.ReadOptions) (
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if p := c.payments[strings.TrimPrefix(string(q.Call), "/app/simulate?")]; p.sequence != c.sequences[p.account] {
-		return nil, &client.Error{Code: apiv1.ErrorCode_ERROR_CODE_QUERY_REJECTED, Message: `code 32: "account sequence mismatch"`}
+		return nil, &client.Error{Code: apiv1.ErrorCode_ERROR_CODE_QUERY_REJECTED, Message: `code 32: "account sequence mismatch"`, Height: c.height()}
 	}
 	return new(client.Answer), nil
 }
@@ -296,6 +296,26 @@ func TestARejectedTransactionThatAStrangerHasAppliedIsNotCalledFailed(t *testing
 		c.run(p)
 		if got := c.call("tx", "hash", c.sign(p).Hash()); got == "code 5" {
 			bug.Errorf("it has applied, and a lookup gives %s", got)
+		}
+	})
+}
+
+func TestARepeatWithoutASequenceIsNotConfirmed(t *testing.T) {
+	onChain(t, func(c *chain) {
+		c.broadcast(types.Tx("door=open"), "code 0")
+		c.broadcast(types.Tx("door=open"), "tx already exists in cache")
+		c.lookUp(types.Tx("door=open"), "code 0")
+	})
+}
+
+func TestARejectedQueryNamesNoOtherHeightThanItRead(t *testing.T) {
+	onChain(t, func(c *chain) {
+		time.Sleep(30 * interval)
+		g := gateway{Config: Config{Network: c}}
+		for _, height := range []format.Height{0, 9} {
+			if got := must.Get(g.ask(c.t.Context(), simulatePath, c.sign(payment{sequence: 1}), height)); got.Code != 32 || got.Height != int64(height) {
+				t.Errorf("asked for height %d, it gives code %d at %d", height, got.Code, got.Height)
+			}
 		}
 	})
 }
