@@ -39,9 +39,9 @@ type flight struct {
 	// unordered is who says that the expiry passed with the ID never ordered.
 	unordered testimony
 	canvassed int // the serial during which the others were last asked
-	// unfunded is who says that the sender cannot pay, and unfundedTimes how often.
-	unfunded      testimony
-	unfundedTimes int
+	// hopeless is who says that the sender cannot pay, or that an application is unknown, and hopelessTimes how often.
+	hopeless      testimony
+	hopelessTimes int
 }
 
 // A try is one attempt of a flight.
@@ -95,7 +95,7 @@ func (c *Client) launch(f *flight) {
 func (c *Client) footprint(tx *format.Tx) footprint {
 	parts := make([]format.Part, 0, 8)
 	for _, leg := range tx.Legs {
-		part, _ := c.genesis.Part(leg.App) // an unknown one is refused anyway
+		part, _ := c.Network().Part(leg.App) // an unknown one is refused anyway
 		parts = append(parts, part)
 	}
 	return footprintOf(parts...)
@@ -154,9 +154,9 @@ func (f *flight) fresh(endpoint int) bool {
 	return endpoint != f.endpoint && !f.unordered.includes(endpoint) && !slices.ContainsFunc(f.watching, holds)
 }
 
-// unheard is fresh, but for those that have called the sender unfunded.
+// unheard is fresh, but for those that have called the flight hopeless.
 func (f *flight) unheard(endpoint int) bool {
-	return f.fresh(endpoint) && !f.unfunded.includes(endpoint)
+	return f.fresh(endpoint) && !f.hopeless.includes(endpoint)
 }
 
 // dispatch makes an attempt.
@@ -378,23 +378,27 @@ func (g *guard) refuse(sent sending, s *session, refusal *Error) {
 		} else if refusal.Code == apiv1.ErrorCode_ERROR_CODE_OVERLOADED {
 			g.charge(f) // other refusals may be the same everywhere
 		}
-		hopeless := refusal.Code == apiv1.ErrorCode_ERROR_CODE_UNFUNDED && g.hearUnfunded(f)
+		unknown := refusal.Code == apiv1.ErrorCode_ERROR_CODE_UNKNOWN_APPLICATION
+		if unknown { // A caller would take the [*Error] for final.
+			f.lastErr = errors.New(refusal.Error())
+		}
+		hopeless := (unknown || refusal.Code == apiv1.ErrorCode_ERROR_CODE_UNFUNDED) && g.hearHopeless(f)
 		if (hopeless || f.tries >= f.Route.Retry.Tries) && len(f.watching) == 0 {
 			g.giveUp(f)
 		}
 	}
 }
 
-// unfundedTries is enough for a quota that refills, and lets a sender without credit hear of it in a few seconds.
-const unfundedTries = 5
+// hopelessTries is enough for a quota that refills, and lets a sender without credit hear of it in a few seconds.
+const hopelessTries = 5
 
-// hearUnfunded counts such a refusal of the current attempt, and reports whether there have been enough, and not only from liars.
+// hearHopeless counts such a refusal of the current attempt, and reports whether there have been enough, and not only from liars.
 // To ask a third of a large network would take minutes, so as many endpoints as hedges reach will do.
-func (g *guard) hearUnfunded(f *flight) bool {
-	f.unfundedTimes++
-	f.unfunded.add(g.router, f.endpoint)
-	return f.unfundedTimes >= unfundedTries &&
-		(f.unfunded.convincing(g.router) || f.unfunded.unanimous(g.router) || len(f.unfunded.witnesses) >= maxHedgedTries)
+func (g *guard) hearHopeless(f *flight) bool {
+	f.hopelessTimes++
+	f.hopeless.add(g.router, f.endpoint)
+	return f.hopelessTimes >= hopelessTries &&
+		(f.hopeless.convincing(g.router) || f.hopeless.unanimous(g.router) || len(f.hopeless.witnesses) >= maxHedgedTries)
 }
 
 // weigh checks a refusal against what the client can find out for itself. A false
@@ -403,11 +407,16 @@ func (g *guard) weigh(f *flight, refusal *Error) (culprit, error) {
 	if refusal.Code == apiv1.ErrorCode_ERROR_CODE_EXPIRY_TOO_FAR && f.id.Expiry() <= g.Height()+g.genesis.Window {
 		return theEndpoint, refusal // it is behind
 	}
-	culprit := culpritOf(refusal)
-	if culprit == theRequest && g.admissible(f.Bytes) {
-		return theEndpoint, unverifiable("a sound transaction was refused as %s", refusal.Error())
+	if culprit := culpritOf(refusal); culprit != theRequest {
+		return culprit, refusal
 	}
-	return culprit, refusal
+	switch validity := g.validity(f.Bytes); {
+	case validity == invalid:
+		return theRequest, refusal
+	case validity == unplaced && refusal.Code == apiv1.ErrorCode_ERROR_CODE_UNKNOWN_APPLICATION:
+		return theData, refusal
+	}
+	return theEndpoint, unverifiable("a sound transaction was refused as %s", refusal.Error())
 }
 
 // lapse records a session's word that the flight expired unordered, and signs

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"fmt"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -23,9 +22,9 @@ const (
 // ReadKeys reads any number of an application's keys, all at one height, and verifies each. It returns
 // an answer for each key, in their order. A key costs the node a tenth of what it does in a [Client.Query] of its own.
 func (c *Client) ReadKeys(ctx context.Context, application string, keys [][]byte, o ReadOptions) ([]Answer, error) {
-	part, ok := c.Part(application)
-	if !ok {
-		return nil, fmt.Errorf("network %s has no application %q", c.genesis.Network, application)
+	part, err := c.FindPart(ctx, application, o)
+	if err != nil {
+		return nil, err
 	}
 	answers := make([]Answer, len(keys))
 	if len(keys) == 0 {

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -139,9 +138,9 @@ type Answer struct {
 
 // Query reads an application's state.
 func (c *Client) Query(ctx context.Context, q Query, o ReadOptions) (*Answer, error) {
-	part, ok := c.Part(q.Application)
-	if !ok {
-		return nil, fmt.Errorf("network %s has no application %q", c.genesis.Network, q.Application)
+	part, err := c.FindPart(ctx, q.Application, o)
+	if err != nil {
+		return nil, err
 	}
 	r := c.newReading(o)
 	request := &apiv1.QueryRequest{Application: q.Application, Height: uint64(r.exact), MinHeight: uint64(r.least)}

@@ -28,13 +28,18 @@ import (
 func TestTrueRefusalsMakeNoLiars(t *testing.T) {
 	half := format.Leg{App: apitest.Sink, Call: make([]byte, format.MaxBundleCallBytes/2+1)}
 	n := newNetwork(t, 1, 1, 1, 1)
-	for code, legs := range map[apiv1.ErrorCode][]format.Leg{
-		apiv1.ErrorCode_ERROR_CODE_TOO_LARGE:           {half, half},
-		apiv1.ErrorCode_ERROR_CODE_UNKNOWN_APPLICATION: {sink, {App: "nothing"}},
-	} {
-		r := begin(t, n.client(), client.Route{Retry: client.Retry{Tries: 4}}, client.Transaction{Key: apitest.Key, Legs: legs})
-		if <-r.done; !refusedWith(r.err, code) || len(r.setbacks) != 1 {
-			t.Errorf("%v: got %v after %d setbacks", code, r.err, len(r.setbacks))
+	route := client.Route{Retry: client.Retry{Tries: 4}}
+	r := begin(t, n.client(), route, client.Transaction{Key: apitest.Key, Legs: []format.Leg{half, half}})
+	if <-r.done; !refusedWith(r.err, apiv1.ErrorCode_ERROR_CODE_TOO_LARGE) || len(r.setbacks) != 1 {
+		t.Errorf("too large: got %v after %d setbacks", r.err, len(r.setbacks))
+	}
+	r = begin(t, n.client(), route, client.Transaction{Key: apitest.Key, Legs: []format.Leg{sink, {App: "nothing"}}})
+	if <-r.done; !errors.Is(r.err, client.ErrGaveUp) {
+		t.Errorf("an unknown application: got %v", r.err)
+	}
+	for _, s := range r.setbacks {
+		if errors.Is(s.Err, client.ErrUnverifiable) {
+			t.Errorf("an unknown application: %v", s.Err)
 		}
 	}
 }

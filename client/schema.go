@@ -22,9 +22,9 @@ type Schema struct {
 
 // Schema returns an application's schema, or nil if it publishes none. It ignores [ReadOptions.Height].
 func (c *Client) Schema(ctx context.Context, application string, o ReadOptions) (*Schema, error) {
-	part, ok := c.Part(application)
-	if !ok {
-		return nil, fmt.Errorf("network %s has no application %q", c.genesis.Network, application)
+	part, err := c.FindPart(ctx, application, o)
+	if err != nil {
+		return nil, err
 	}
 	terms, err := c.Terms(ctx, o)
 	if err != nil {

@@ -57,7 +57,7 @@ func (c *cli) cometRPC(ctx context.Context, application string, f gatewayFlags) 
 		return err
 	}
 	defer s.Close()
-	if err := s.checkApplication(application); err != nil {
+	if err := s.checkApplication(ctx, application); err != nil {
 		return err
 	}
 	if !isABCI(s.Network(), application) {

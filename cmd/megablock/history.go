@@ -32,7 +32,7 @@ Each entry is verified. That none is left out is one node's word.`,
 		Example: "  megablock history @alice\n  megablock history @alice --after 1 --follow",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, s *session, args []string) (view, error) {
-		q, err := s.historyQuery(args[0], f)
+		q, err := s.historyQuery(ctx, args[0], f)
 		if err != nil {
 			return nil, err
 		}
@@ -51,10 +51,10 @@ Each entry is verified. That none is left out is one node's word.`,
 	return cmd
 }
 
-func (s *session) historyQuery(word string, f historyFlags) (q client.HistoryQuery, err error) {
+func (s *session) historyQuery(ctx context.Context, word string, f historyFlags) (q client.HistoryQuery, err error) {
 	if strings.HasPrefix(word, "@") {
 		q.Account, err = s.accounts.readAccount(word)
-	} else if q.Application, err = word, s.checkApplication(word); err != nil {
+	} else if q.Application, err = word, s.checkApplication(ctx, word); err != nil {
 		err = fmt.Errorf("%w, or write @ before an account", err)
 	}
 	if f.limit < 1 {

@@ -63,7 +63,7 @@ func (c *cli) queryCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		if err := s.checkApplication(question.App); err != nil {
+		if err := s.checkApplication(ctx, question.App); err != nil {
 			return nil, err
 		}
 		q := client.Query{Application: question.App, Key: question.Call, Unproven: unproven}

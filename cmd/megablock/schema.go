@@ -31,7 +31,7 @@ func (c *cli) schemaCommand() *cobra.Command {
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: c.completeLegs,
 	}, func(ctx context.Context, s *session, args []string) (view, error) {
-		if err := s.checkApplication(args[0]); err != nil {
+		if err := s.checkApplication(ctx, args[0]); err != nil {
 			return nil, err
 		}
 		found, err := s.fetchSchema(ctx, args[0])

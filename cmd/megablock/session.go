@@ -21,6 +21,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/usertext"
 	"tidewater.example/megablock/internal/node/config"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
 // diagnoseAfter is how long a question may take before a command looks for a reason.
@@ -69,10 +70,8 @@ func (f *dialFlags) urls(roster genesis.Roster) (urls []string) {
 	if urls != nil {
 		return urls
 	}
-	for _, v := range roster {
-		if v.API != "" {
-			urls = append(urls, v.API)
-		}
+	for _, endpoint := range client.EndpointsOf(roster) {
+		urls = append(urls, endpoint.URL)
 	}
 	return urls
 }
@@ -350,13 +349,10 @@ func (s *session) networkFor(args []string) *genesis.Genesis {
 	return s.Network()
 }
 
-func (s *session) checkApplication(name string) error {
-	if _, ok := s.Part(name); ok {
-		return nil
+func (s *session) checkApplication(ctx context.Context, name string) error {
+	_, err := s.FindPart(ctx, name, client.ReadOptions{})
+	if denial, ok := errors.AsType[*client.Error](err); ok && denial.Code == apiv1.ErrorCode_ERROR_CODE_UNKNOWN_APPLICATION {
+		return errors.New(denial.Message)
 	}
-	names := make([]string, len(s.Network().Applications))
-	for i, app := range s.Network().Applications {
-		names[i] = app.Name
-	}
-	return fmt.Errorf("this network has no application %q: choose from %s", name, strings.Join(names, ", "))
+	return err
 }
