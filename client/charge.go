@@ -11,7 +11,7 @@ import (
 // Price returns the credit that a transaction costs by the proven charter in force, and signs nothing. Prices change only
 // after a notice of 64 heights: see [Terms.Pending]. A first reference may also cost the sender [genesis.Charter.RowPrice].
 func (c *Client) Price(ctx context.Context, t Transaction, o ReadOptions) (uint64, error) {
-	tx, err := c.unsigned(t)
+	tx, err := c.Unsigned(t)
 	if err != nil {
 		return 0, err
 	}
@@ -28,7 +28,7 @@ var ErrChargeUnknown = errors.New("the receipt does not show whether or at what 
 // Charge returns the credit that was taken for the signing of a transaction that has this receipt: from its sender, or
 // if that had too little, from the public quota. It follows from proven charters and the receipt, and leaves out the price of a row.
 func (c *Client) Charge(ctx context.Context, receipt *Receipt, t Transaction, o ReadOptions) (uint64, error) {
-	tx, err := c.unsigned(t)
+	tx, err := c.Unsigned(t)
 	if err != nil {
 		return 0, err
 	}

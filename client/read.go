@@ -216,7 +216,7 @@ type Write struct{ Key, Value []byte }
 // DryRun runs a transaction on the newest state, and keeps nothing. The node is
 // sent no signature or seal, so it cannot submit what it was only asked to try.
 func (c *Client) DryRun(ctx context.Context, t Transaction, o ReadOptions) (*Trace, error) {
-	tx, err := c.unsigned(t)
+	tx, err := c.Unsigned(t)
 	if err != nil {
 		return nil, err
 	}

@@ -180,8 +180,8 @@ func cosign(d *format.Draft, sender format.Address, signer crypto.Signer) (known
 	return known, nil
 }
 
-// unsigned returns the transaction with zeros for its signature and seals, so that it needs no signer and cannot be sent.
-func (c *Client) unsigned(t Transaction) (*format.Tx, error) {
+// Unsigned returns the transaction with zeros for its signature and seals, so that it needs no signer and cannot be sent.
+func (c *Client) Unsigned(t Transaction) (*format.Tx, error) {
 	sender, err := t.sender()
 	if err != nil {
 		return nil, err

@@ -7,23 +7,42 @@ import (
 	"github.com/btcsuite/btcd/btcutil/bech32"
 )
 
-// addressPrefix is the human-readable part of an address in bech32m. No hexadecimal text begins with it.
-const addressPrefix = "mb"
+// The human-readable parts of an address in bech32m. No hexadecimal text begins with them.
+const (
+	addressPrefix = "mb"
+	policyPrefix  = "mbp" // of an address that is known to stand for several keys
+)
 
 // Checksummed returns the address in bech32m (BIP 350), in which a typing error is noticed.
 // [Address.UnmarshalText] reads it.
-func (a Address) Checksummed() string {
+func (a Address) Checksummed() string { return a.bech32m(addressPrefix) }
+
+// Checksummed is [Address.Checksummed] for the policy's lock, in a form that nobody can take for a key unless it is one.
+func (p Policy) Checksummed() string {
+	if len(p.Keys) == 1 {
+		return p.Lock().Checksummed()
+	}
+	return p.Lock().bech32m(policyPrefix)
+}
+
+// NamesSeveralKeys reports whether an address is written as [Policy.Checksummed] writes that of several keys.
+func NamesSeveralKeys(text string) bool {
+	return strings.HasPrefix(strings.ToLower(text), policyPrefix+"1")
+}
+
+func (a Address) bech32m(prefix string) string {
 	groups, _ := bech32.ConvertBits(a[:], 8, 5, true) // These two fail only on other sizes of group.
-	text, _ := bech32.EncodeM(addressPrefix, groups)
+	text, _ := bech32.EncodeM(prefix, groups)
 	return text
 }
 
 func (a *Address) read(text string) error {
-	if !strings.HasPrefix(strings.ToLower(text), addressPrefix+"1") {
+	prefix, _, _ := strings.Cut(strings.ToLower(text), "1")
+	if prefix != addressPrefix && prefix != policyPrefix {
 		return unhex(a[:], []byte(text))
 	}
 	_, decoded, err := bech32.DecodeToBase256(text)
-	if err != nil || len(decoded) != len(a) || !strings.EqualFold(Address(decoded).Checksummed(), text) {
+	if err != nil || len(decoded) != len(a) || !strings.EqualFold(Address(decoded).bech32m(prefix), text) {
 		return fmt.Errorf("%w: the address fails its checksum, so it is mistyped or cut short", ErrMalformed)
 	}
 	*a = Address(decoded)

@@ -25,9 +25,18 @@ type Policy struct {
 func compareAddresses(a, b Address) int { return bytes.Compare(a[:], b[:]) }
 
 // NewPolicy returns the policy of any threshold of the keys, which may come in any order.
+// The lock of another policy is no key: see [Address.IsKey] for how far it can tell.
 func NewPolicy(threshold int, keys ...Address) (Policy, error) {
 	p := Policy{threshold, slices.SortedFunc(slices.Values(keys), compareAddresses)}
-	return p, p.check()
+	if err := p.check(); err != nil {
+		return p, err
+	}
+	for _, key := range keys {
+		if !key.IsKey() {
+			return p, fmt.Errorf("%s cannot be in a policy: %w", key.Checksummed(), ErrNoKey)
+		}
+	}
+	return p, nil
 }
 
 func (p Policy) check() error {

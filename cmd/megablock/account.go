@@ -55,6 +55,9 @@ func (c *cli) rowCommand(use, short string, arguments int) *cobra.Command {
 			return nil, err
 		}
 		if cmd.Name() == "lock" {
+			if err := s.accounts.checkChecksummed(args[0]); err != nil {
+				return nil, err
+			}
 			if err := s.checkLock(ctx, flags.from, account.Address()); err != nil {
 				return nil, err
 			}

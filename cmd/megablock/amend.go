@@ -127,7 +127,10 @@ func (c *cli) amend(ctx context.Context, s *session, f amendFlags, args []string
 		v.advice = ""
 		return v, err
 	}
-	return v, s.watch(ctx, v, next, f.wait)
+	if err = s.watch(ctx, v, next, f.wait); s.sending.Load() && (mayPass(err) || ctx.Err() != nil) { // What was sent has applied.
+		err = withStatus(exitUnknown, err)
+	}
+	return v, err
 }
 
 // motionWords is [words] for a motion. An argument that is empty or a JSON object is an
@@ -188,7 +191,11 @@ func calls(motion []format.Leg) (texts []string) {
 		text, rest, _ := format.CutMethod(leg.Call)
 		values, _ := format.ParseValues(rest)
 		for _, value := range values {
-			text += " " + value.String()
+			word := value.String()
+			if value.Kind == format.KindAddress && !value.Address().IsKey() { // see [accounts.checkOffices]
+				word = "@" + value.Address().Checksummed()
+			}
+			text += " " + word
 		}
 		texts = append(texts, text)
 	}

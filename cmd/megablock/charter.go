@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,6 +59,10 @@ func (s *session) readMotion(words []string) ([]format.Leg, error) {
 	}
 	if words[0] == "," || words[len(words)-1] == "," {
 		return nil, errors.New("a comma must stand between two calls")
+	}
+	addresses := slices.DeleteFunc(slices.Clone(words), func(word string) bool { return !strings.HasPrefix(word, "@") })
+	if err := cmp.Or(s.accounts.checkSlips(addresses), s.accounts.checkOffices(addresses...)); err != nil {
+		return nil, err
 	}
 	legs := []string{format.NodeApp}
 	for _, word := range words {

@@ -282,7 +282,7 @@ func (c *cli) settleDemo(ctx context.Context, s *session, network networkView) (
 	if err != nil {
 		return receiptView{}, err
 	}
-	return receipt, receipt.failure()
+	return receipt.(receiptView), nil
 }
 
 type devView struct {

@@ -39,28 +39,36 @@ func (v effectView) writeText(w io.Writer) {
 	}
 }
 
-// explain returns a receipt with what its legs did. If the legs are nil, it fetches them and the charge. What cannot
+// explain returns a receipt with what its legs did. If the transaction is nil, it fetches that and the charge. What cannot
 // be fetched in time is left out, since nothing may keep a receipt from being shown.
-func (s *session) explain(ctx context.Context, r *client.Receipt, legs []format.Leg, sections format.Sections) receiptView {
+func (s *session) explain(ctx context.Context, r *client.Receipt, tx *format.Tx) receiptView {
 	var (
 		purses  []format.Purse
+		ordered format.Height
 		lacking string
 		charge  chargeView
 	)
-	if len(legs) != 1 && r.Outcome.Status <= format.Rejected {
+	if (tx == nil || tx.IsBundle()) && r.Outcome.Status <= format.Rejected {
 		inspecting, cancel := context.WithTimeout(ctx, explainFor)
 		defer cancel()
-		if details, err := s.Inspect(inspecting, r, legs == nil, client.ReadOptions{}); err != nil {
+		if details, err := s.Inspect(inspecting, r, tx == nil, client.ReadOptions{}); err != nil {
 			lacking = fmt.Sprintf("its megablock, which has the calls and purses, could not be read: %v", err)
-		} else if purses = details.Purses; details.Tx != nil {
-			legs, sections = details.Tx.Legs, details.Tx.Sections()
+		} else if purses, ordered = details.Purses, details.Ordered; details.Tx != nil {
+			tx = details.Tx
 			charge = viewCharge(ctx, func(ctx context.Context) (uint64, error) { return s.ChargeOf(ctx, r, details.Tx, client.ReadOptions{}) })
 		}
+	}
+	var (
+		legs     []format.Leg
+		sections format.Sections
+	)
+	if tx != nil {
+		legs, sections = tx.Legs, tx.Sections()
 	}
 	v := s.receipt(r, legs)
 	v.Legs = s.actingTexts(legs, sections, r.Outputs)
 	v.Effects, v.labelsView = s.effects(ctx, fedLegs(legs, sections, r.Outputs), r.Outputs, purses)
-	v.Lacking, v.chargeView = lacking, charge
+	v.Lacking, v.chargeView, v.tx, v.ranAsBundle = lacking, charge, tx, ordered > 0
 	return v
 }
 

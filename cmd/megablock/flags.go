@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -12,26 +14,21 @@ import (
 	"tidewater.example/megablock/internal/base/usertext"
 )
 
-// guardFlags has a command, and all below it, refuse flags that could mean two things.
-func guardFlags(root *cobra.Command) {
-	var watch func(*cobra.Command)
-	watch = func(cmd *cobra.Command) {
-		cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
-			if kind := f.Value.Type(); kind != "bool" && kind != "stringSlice" && kind != "stringArray" {
-				f.Value = &watchedValue{Value: f.Value}
-				if f.DefValue == "[]" || f.DefValue == "0s" { // Help would show it as a default.
-					f.DefValue = ""
-				}
-			}
-		})
-		for _, sub := range cmd.Commands() {
-			watch(sub)
-		}
-	}
-	watch(root)
+// guardFlags has a command, and all below it, refuse a command line whose flags could mean two things.
+func guardFlags(root *cobra.Command, args []string) {
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) (problems error) {
+		if cmd.DisableFlagParsing {
+			return nil
+		}
+		given := map[*pflag.Flag][]string{}
+		// A copy of the flags is parsed, which sets nothing, and has succeeded once.
+		flags := *cmd.Flags()
+		_ = flags.ParseAll(ownArguments(cmd, args), func(f *pflag.Flag, text string) error {
+			given[f] = append(given[f], text)
+			return nil
+		})
 		cmd.Flags().VisitAll(func(f *pflag.Flag) {
-			if err := checkFlag(f); err != nil {
+			if err := checkFlag(f, given[f], args); err != nil {
 				problems = errors.Join(problems, fmt.Errorf("--%s: %w", f.Name, err))
 			}
 		})
@@ -39,35 +36,40 @@ func guardFlags(root *cobra.Command) {
 	}
 }
 
-// A watchedValue remembers each text that it was set to.
-type watchedValue struct {
-	pflag.Value
-	given []string
+// ownArguments returns a command line without the names that lead to its command.
+func ownArguments(cmd *cobra.Command, args []string) []string {
+	_, own, _ := cmd.Root().Find(args) // It has been found once.
+	return own
 }
 
-func (v *watchedValue) Set(text string) error {
-	v.given = append(v.given, text)
-	return v.Value.Set(text)
-}
+var (
+	leadingZero = regexp.MustCompile(`(^|[,+-])0[\d_]`)
+	flagWord    = regexp.MustCompile(`^(--|-[a-z]|--[a-z][a-z-]*(=(?s:.*))?)$`)
+)
 
-var leadingZero = regexp.MustCompile(`(^|[,+-])0[\d_]`)
+func isBlank(text string) bool { return strings.TrimSpace(text) == "" }
 
-func checkFlag(f *pflag.Flag) error {
-	v, ok := f.Value.(*watchedValue)
-	if !ok {
-		return nil
-	}
-	_, isList := v.Value.(pflag.SliceValue)
-	for _, text := range v.given {
-		if text != v.given[0] && !isList {
-			return fmt.Errorf("it is given twice, as %q and as %q, and takes one value", v.given[0], text)
-		}
-		if strings.Contains(v.Type(), "int") && leadingZero.MatchString(text) {
+// checkFlag is given each text that a command line sets a flag to.
+func checkFlag(f *pflag.Flag, given, args []string) error {
+	_, isList := f.Value.(pflag.SliceValue)
+	kind := f.Value.Type()
+	for _, text := range given {
+		switch {
+		case flagWord.MatchString(text) && !slices.Contains(args, "--"+f.Name+"="+text):
+			return fmt.Errorf("it has no value, and would take %s for one: if that is meant, write --%s=%[1]s", text, f.Name)
+		case f.Name != "memo" && isBlank(text), strings.HasSuffix(kind, "Slice") && slices.ContainsFunc(strings.Split(text, ","), isBlank):
+			return errors.New("a value is empty, as that of an unset variable is: give one, or leave the flag out")
+		case text != given[0] && !isList:
+			return fmt.Errorf("it is given twice, as %q and as %q, and takes one value", given[0], text)
+		case strings.Contains(kind, "int") && leadingZero.MatchString(text):
 			return fmt.Errorf("%s would be read as octal: leave out the leading zero", text)
 		}
+		if _, err := strconv.ParseUint(text, 10, 64); f.Name == "reference" && err != nil { // 2027_1_11 and 2027_11_1 are one number.
+			return fmt.Errorf("write it in decimal digits alone, not as %s", text)
+		}
 	}
-	if kind, _ := pflag.UnquoteUsage(f); kind == "file" || kind == "directory" || kind == "unix:PATH" {
-		return usertext.CheckPath(strings.TrimPrefix(v.String(), "unix:"))
+	if kind, _ := pflag.UnquoteUsage(f); !isList && (kind == "file" || kind == "directory" || kind == "unix:PATH") {
+		return usertext.CheckPath(strings.TrimPrefix(f.Value.String(), "unix:"))
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/testnet"
 )
 
 func wantError(t *testing.T, err error, want string) {
@@ -23,7 +24,7 @@ func wantError(t *testing.T, err error, want string) {
 	}
 }
 
-var treasurer, bank = format.Address{1}, format.Address{2}
+var treasurer, bank = format.AddressOf(testnet.Key("test", "treasurer")), format.AddressOf(testnet.Key("test", "bank"))
 
 // found runs the genesis command in a new directory that has a validator's home and the files.
 func found(t *testing.T, files map[string]string, args ...string) error {

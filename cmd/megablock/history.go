@@ -95,7 +95,9 @@ func (c *cli) followHistory(starting context.Context, s *session, q client.Histo
 		} else if err != nil {
 			return fmt.Errorf("%w\nGo on with --after %s", err, q.Cursor)
 		}
-		if err := c.show(s.viewEntry(s.lasting, e)); err != nil {
+		entry := s.viewEntry(s.lasting, e)
+		c.keepFloor(s)
+		if err := c.show(entry); err != nil {
 			return err
 		}
 		q.Cursor = e.After()
@@ -162,11 +164,10 @@ func (v historyView) writeText(w io.Writer) {
 }
 
 func (c *cli) referenceCommand() *cobra.Command {
-	decided := false
-	return orUndecided(&decided, errNoNewReference, c.asks(&cobra.Command{
+	return c.asks(&cobra.Command{
 		Use:   "reference @ACCOUNT NUMBER",
 		Short: "Find out what has become of a reference",
-		Long: `It exits with status 0 if a transaction with that reference applied, 1 if one was rejected, and 3 otherwise.
+		Long: `It exits with status 0 if a transaction with that reference applied, 1 if one was rejected, 64 for a mistake in the command, and 3 otherwise.
 To send the same reference again is always safe. Only after a rejection does a payment need a new number.`,
 		Args: cobra.ExactArgs(2),
 	}, func(ctx context.Context, s *session, args []string) (view, error) {
@@ -183,16 +184,15 @@ To send the same reference again is always safe. Only after a rejection does a p
 			return nil, err
 		}
 		if e := fate.Entry; e != nil {
-			decided = true
-			receipt := s.explain(ctx, e.Receipt, e.Tx.Legs, e.Tx.Sections())
-			return receipt, receipt.failure()
+			receipt := s.explain(ctx, e.Receipt, e.Tx)
+			return receipt, withStatus(exitFailure, receipt.failure())
 		}
 		v := referenceView{Status: fate.Use.String(), Height: fate.Height, Advice: "send it with this same reference, which cannot pay twice"}
 		if fate.Use != format.Unused {
 			v.Advice = fmt.Sprintf("no application has run it since height %d. Ask again, or ask an archive with --node", fate.Oldest)
 		}
-		return v, nil
-	}))
+		return v, withStatus(exitUnknown, errNoNewReference)
+	})
 }
 
 var errNoNewReference = errors.New("there is no receipt, so do not send it with another reference")

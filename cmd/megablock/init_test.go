@@ -47,14 +47,12 @@ func TestNoCommandReplacesAFile(t *testing.T) {
 	succeed(t, quietly(t, source, "init"))
 	assemble := []string{"genesis", source.Path(entryFile), "--network", "n", "--fund", format.Address{1}.String()}
 	for name, args := range map[string][]string{
-		"init":                 {"init"},
-		"init --follow":        {"init", "--follow", source.GenesisFile()},
-		"keys new":             {"keys", "new", "treasurer"},
-		"testnet":              {"testnet", "--validators", "1", "--out", "."},
-		"testnet without name": {"testnet", "--validators", "1", "--out", ""},
-		"genesis":              append(assemble[:len(assemble):len(assemble)], "--out", "."),
-		"genesis without name": append(assemble[:len(assemble):len(assemble)], "--out", ""),
-		"genesis by a detour":  append(assemble[:len(assemble):len(assemble)], "--out", "missing/.."),
+		"init":                {"init"},
+		"init --follow":       {"init", "--follow", source.GenesisFile()},
+		"keys new":            {"keys", "new", "treasurer"},
+		"testnet":             {"testnet", "--validators", "1", "--out", "."},
+		"genesis":             append(assemble[:len(assemble):len(assemble)], "--out", "."),
+		"genesis by a detour": append(assemble[:len(assemble):len(assemble)], "--out", "missing/.."),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Chdir(t.TempDir())

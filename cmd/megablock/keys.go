@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -113,6 +114,9 @@ func loadAccounts(home config.Home) (accounts, error) {
 	}
 	all := accounts{}
 	for _, file := range files {
+		if strings.HasPrefix(file.Name(), ".") { // as macOS leaves beside a file that it copies
+			continue
+		}
 		if name, ok := strings.CutSuffix(file.Name(), ".key"); ok {
 			key, err := loadAccountKey(home, name)
 			if err != nil {
@@ -124,6 +128,9 @@ func loadAccounts(home config.Home) (accounts, error) {
 			joint, err := loadPolicy(home, name)
 			if err != nil {
 				return nil, err
+			}
+			if slices.ContainsFunc(all, func(a account) bool { return a.Name == name && a.Address != joint.Address }) {
+				return nil, fmt.Errorf("@%s would stand for two accounts: rename %s or %s", name, home.AccountKeyFile(name), policyFile(home, name))
 			}
 			all = append(all, joint)
 		}

@@ -7,7 +7,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -28,7 +27,7 @@ import (
 func main() {
 	supervise.ReapOrphans()
 	c := &cli{stdout: os.Stdout, stderr: os.Stderr}
-	err := c.command().ExecuteContext(untilSignal())
+	err := c.run(untilSignal(), os.Args[1:])
 	if c.finish(err); err != nil {
 		os.Exit(exitStatus(err))
 	}
@@ -45,12 +44,13 @@ func (c *cli) finish(err error) {
 	}
 }
 
-// exitStatus tells a transaction that may yet settle from any other failure. Go takes 2 for a crash.
-func exitStatus(err error) int {
-	if errors.Is(err, errInDoubt) || errors.Is(err, errUndecided) || errors.Is(err, errNoNewReference) {
-		return 3
-	}
-	return 1
+// run runs a command line. [exitStatus] reads its error.
+func (c *cli) run(ctx context.Context, args []string) error {
+	root := c.command()
+	root.SetArgs(args)
+	guardFlags(root, args)
+	cmd, err := root.ExecuteContextC(ctx)
+	return judge(cmd, args, err)
 }
 
 var errHangUp = fmt.Errorf("hangup signal received: %w", context.Canceled)
@@ -121,7 +121,6 @@ func (c *cli) command() *cobra.Command {
 	group("Run a node:", c.initCommand(), c.passCommand(), c.genesisCommand(), c.testnetCommand(), c.startCommand(), c.statusCommand(), c.appCommand(), c.abciCommand(), c.cometRPCCommand(), c.amendCommand(), c.replayCommand(), c.recoverCommand())
 	group("Write an application:", c.conformCommand())
 	root.AddCommand(c.versionCommand())
-	guardFlags(root)
 	return root
 }
 

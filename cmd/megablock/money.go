@@ -59,6 +59,9 @@ func (f moneyFlags) found(spec *testnet.Spec) error {
 		}
 		funded = append(funded, address)
 	}
+	if err := new(accounts).checkOffices(f.operator); err != nil {
+		return fmt.Errorf("--operator: %w", err)
+	}
 	if f.operator == "" && len(funded) > 0 {
 		f.operator = f.fund[0]
 	}
@@ -109,7 +112,8 @@ func (f moneyFlags) readAssets(operator format.Address, funded []format.Address)
 			return nil, fmt.Errorf("--asset %s would be another asset than %s, which the exchange and lending take: write it in capitals", a.Name, upper)
 		}
 		if named {
-			if a.Issuer, err = readPayee(issuer); err != nil {
+			a.Issuer, err = readPayee(issuer)
+			if err = errors.Join(err, new(accounts).checkOffices(issuer)); err != nil {
 				return nil, fmt.Errorf("--asset %s: %w", name, err)
 			}
 		}

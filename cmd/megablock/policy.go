@@ -24,7 +24,7 @@ func policyFile(home config.Home, name string) string {
 }
 
 func jointAccount(name string, policy format.Policy) account {
-	return account{name, policy.Lock(), policy.Lock().Checksummed(), &policy}
+	return account{name, policy.Lock(), policy.Checksummed(), &policy}
 }
 
 func (c *cli) joinCommand() *cobra.Command {
@@ -32,7 +32,8 @@ func (c *cli) joinCommand() *cobra.Command {
 		Use:   "join NAME THRESHOLD @KEY...",
 		Short: "Name an account for which any THRESHOLD of some keys must sign",
 		Long: `Its address follows from the threshold and the keys, so it needs no transaction, and whoever joins the same
-keys gets the same address. The keys may be others': write their addresses. One of one names another's key.`,
+keys gets the same address. The keys may be others': write their addresses. One of one names another's key.
+An account of several keys cannot be a member. Its address begins with mbp1, where a key's begins with mb1.`,
 		Example: "  megablock keys join treasury 2 @alice @bob @mb1...",
 		Args:    cobra.MinimumNArgs(3),
 		RunE: func(_ *cobra.Command, args []string) error {
@@ -67,8 +68,11 @@ func (c *cli) readPolicy(threshold string, words []string) (format.Policy, error
 		if err != nil {
 			return format.Policy{}, err
 		}
-		if len(known.policy(key).Keys) > 1 {
+		if len(known.policy(key).Keys) > 1 || format.NamesSeveralKeys(strings.TrimPrefix(strings.TrimSpace(word), "@")) {
 			return format.Policy{}, fmt.Errorf("%s is several keys itself, and a policy holds only single ones", word)
+		}
+		if err := known.checkChecksummed(word); err != nil {
+			return format.Policy{}, err
 		}
 		keys = append(keys, key)
 	}
@@ -84,7 +88,7 @@ func loadPolicy(home config.Home, name string) (account, error) {
 	if err == nil {
 		policy, err = format.NewPolicy(policy.Threshold, policy.Keys...)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, format.ErrNoKey) { // Its other members may be enough to sign.
 		return account{}, fmt.Errorf("%s: %w", policyFile(home, name), err)
 	}
 	return jointAccount(name, policy), nil

@@ -93,7 +93,7 @@ func (c *cli) sendCommand() *cobra.Command {
 	cmd := c.asks(&cobra.Command{
 		Use:   "send FILE...",
 		Short: "Send a prepared transaction that has its seals, and print its verified receipt",
-		Long:  "The files are copies of one transaction, whose seals are put together. It runs once, however often it is sent. The exit status is that of tx.",
+		Long:  "The files are copies of one transaction, whose seals are put together. It runs once, however often it is sent. The exit status is that of tx with --reference.",
 		Args:  cobra.MinimumNArgs(1),
 	}, func(ctx context.Context, s *session, files []string) (view, error) {
 		p, err := readProposals(s.genesis, files)

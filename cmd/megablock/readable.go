@@ -39,6 +39,9 @@ func isCall(g *genesis.Genesis, leg format.Leg) bool {
 // wordsFor is [words] for a network. What follows the name of an ABCI application
 // is not a call but that application's own bytes, which "-" reads from input.
 func wordsFor(g *genesis.Genesis, args []string, input io.Reader) ([]string, error) {
+	if slices.ContainsFunc(args, isBlank) {
+		return nil, errors.New(`an argument is empty, as an unset variable is: for an empty text, write '""'`)
+	}
 	list := words(args)
 	if len(args) == 2 && isABCI(g, args[0]) {
 		list = slices.Clone(args)
@@ -149,7 +152,7 @@ func respell(text string, spell func(format.Address) string) string {
 
 func (as accounts) withNames(text string) string {
 	return respell(text, func(address format.Address) string {
-		if i := slices.IndexFunc(as, func(a account) bool { return a.Address == address }); i >= 0 {
+		if i := slices.IndexFunc(as, func(a account) bool { return a.Address == address && format.ValidName(a.Name) }); i >= 0 {
 			return as[i].Name
 		}
 		return address.String()

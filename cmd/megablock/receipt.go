@@ -12,9 +12,6 @@ import (
 	"tidewater.example/megablock/format"
 )
 
-// errUndecided marks a transaction whose fate the nodes that were asked cannot tell.
-var errUndecided = errors.New("its fate is not known, so do not sign it anew")
-
 // A fateView describes a transaction that has no receipt.
 type fateView struct {
 	ID       format.ID     `json:"id"`
@@ -43,12 +40,12 @@ func (v fateView) writeText(w io.Writer) {
 }
 
 func (c *cli) receiptCommand() *cobra.Command {
-	decided := false
-	cmd := c.asks(&cobra.Command{
+	return c.asks(&cobra.Command{
 		Use:   "receipt ID",
 		Short: "Find out what has become of a transaction",
-		Long:  "Like tx, it exits with status 0 if the transaction applied, 1 if it never will, and 3 if that is not known.",
-		Args:  cobra.ExactArgs(1),
+		Long: `Like tx, it exits with status 0 if the transaction applied, 1 if it never will, 3 if that is not known, and 64 for a mistake in the command.
+An ID names one signing. For a payment with a reference, which may have several, ask 'megablock reference'.`,
+		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, s *session, args []string) (view, error) {
 		var id format.ID
 		if err := id.UnmarshalText([]byte(args[0])); err != nil {
@@ -66,10 +63,8 @@ func (c *cli) receiptCommand() *cobra.Command {
 			}
 			fate.Certain = proven
 		}
-		decided = fate.State == client.Final || fate.Lapsed(id)
 		if fate.State == client.Final {
-			receipt := s.explain(ctx, fate.Receipt, nil, format.Sections{})
-			return receipt, receipt.failure()
+			return s.conclude(ctx, fate.Receipt, s.explain(ctx, fate.Receipt, nil))
 		}
 		v := fateView{ID: id, Status: fate.State.String(), Height: fate.Height, Certain: fate.Certain, Proven: proven}
 		switch {
@@ -77,24 +72,10 @@ func (c *cli) receiptCommand() *cobra.Command {
 			v.Advice = "ask a node that keeps an archive, with --node"
 		case fate.Lapsed(id):
 			v.Status, v.Advice = "lapsed", "it was never ordered and never can be, so it is safe to sign anew"
-			return v, client.ErrLapsed
+			return v, withStatus(exitFailure, client.ErrLapsed)
 		default:
 			v.Advice = "it may yet settle: ask again, and do not sign it anew"
 		}
-		return v, nil
+		return v, withStatus(exitUnknown, errors.New("its fate is not known, so do not sign it anew"))
 	})
-	return orUndecided(&decided, errUndecided, cmd)
-}
-
-// orUndecided has a command fail with doubt unless it sets decided. A script must not take a failure to ask for leave to pay again.
-func orUndecided(decided *bool, doubt error, cmd *cobra.Command) *cobra.Command {
-	run := cmd.RunE
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		err := run(cmd, args)
-		if !*decided {
-			return errors.Join(err, doubt)
-		}
-		return err
-	}
-	return cmd
 }

@@ -38,6 +38,8 @@ type session struct {
 	schemas  sync.Map        // by application: a function that fetches its schema once
 	lasting  context.Context // ends with the command, and not with its --timeout
 	floor    format.Height   // what was seen when the session began
+	noting   sync.Mutex
+	noted    format.Height // the last that the session has saved in seen
 
 	// The question and its diagnosis, which run at once, share these.
 	wanted     atomic.Uint64 // the height that a read names, or zero
@@ -197,19 +199,16 @@ func (c *cli) asks(cmd *cobra.Command, ask func(ctx context.Context, s *session,
 		// The client would keep trying until the timeout, where a person wants to know.
 		diagnosis := time.AfterFunc(diagnoseAfter, func() {
 			if err := s.diagnose(ctx); err != nil {
-				giveUp(err)
+				giveUp(unreachableError{err})
 			}
 		})
 		defer diagnosis.Stop()
 
 		result, err := ask(ctx, s, args)
-		// This must not fail the command: whoever sees a payment fail pays again.
-		if err := s.seen.note(vfs.Default, s.Height()); err != nil {
-			c.warn("the next command may read an older height: %v", err)
-		}
+		c.keepFloor(s)
 		switch _, sent := errors.AsType[*client.SubmitError](err); {
 		case result != nil:
-			return errors.Join(c.showResult(cmd, result), err)
+			return errors.Join(c.showResult(cmd, s, result), err)
 		case errors.Is(ctx.Err(), context.Canceled) && sent:
 			return errors.Join(context.Cause(ctx), err)
 		case errors.Is(ctx.Err(), context.Canceled):
@@ -222,15 +221,42 @@ func (c *cli) asks(cmd *cobra.Command, ask func(ctx context.Context, s *session,
 	return cmd
 }
 
-// showResult is [cli.show], but that a transaction's status never depends on whether its
-// receipt can be written.
-func (c *cli) showResult(cmd *cobra.Command, result view) error {
-	err := c.show(result)
-	if receipt, ok := result.(receiptView); ok && err != nil && cmd.Name() != "receipt" {
-		c.warn("the receipt could not be written (%v): transaction %s, at height %d: %s", err, receipt.ID, receipt.Height, receipt.outcomeText())
-		return nil
+// noteHeight saves the highest verified height as the floor of the home's later reads. It must precede whatever shows that height.
+func (s *session) noteHeight() error {
+	s.noting.Lock()
+	defer s.noting.Unlock()
+	if height := s.Height(); height > s.noted {
+		if err := s.seen.note(vfs.Default, height); err != nil {
+			return err
+		}
+		s.noted = height
 	}
-	return err
+	return nil
+}
+
+// keepFloor is [session.noteHeight] for a command that it must not fail: whoever sees a payment fail pays again.
+func (c *cli) keepFloor(s *session) {
+	if err := s.noteHeight(); err != nil {
+		c.warn("the next command may read an older height: %v", err)
+	}
+}
+
+// showResult is [cli.show], but that a failure to write never passes for that of a payment.
+func (c *cli) showResult(cmd *cobra.Command, s *session, result view) error {
+	err := c.show(result)
+	receipt, isReceipt := result.(receiptView)
+	switch {
+	case err == nil:
+	case cmd.Name() == "receipt" || cmd.Name() == "reference":
+		return withStatus(exitUnknown, err)
+	case !s.sending.Load():
+		return err
+	case isReceipt:
+		c.warn("the receipt could not be written (%v): transaction %s, at height %d: %s", err, receipt.ID, receipt.Height, receipt.outcomeText())
+	default:
+		c.warn("the result could not be written: %v", err)
+	}
+	return nil
 }
 
 // floorHint explains a wait that may be for a height which no node has.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -199,5 +200,5 @@ func (s *session) sponsorKey(name string) (ed25519.PrivateKey, error) {
 	if name == "" {
 		return testnet.Key("", ""), nil
 	}
-	return loadAccountKey(s.home, name)
+	return loadAccountKey(s.home, strings.TrimPrefix(name, "@"))
 }

@@ -97,9 +97,15 @@ func RunJSON[T any](t *testing.T, args ...string) (result T) {
 // RunFailing runs a command that must exit with status 1 and say why.
 func RunFailing(t *testing.T, why string, args ...string) {
 	t.Helper()
+	RunExiting(t, 1, why, args...)
+}
+
+// RunExiting is [RunFailing] for any status but 0.
+func RunExiting(t *testing.T, status int, why string, args ...string) {
+	t.Helper()
 	_, stderr, err := Try(t, args...)
-	if fmt.Sprint(err) != "exit status 1" || !strings.Contains(stderr, why) {
-		t.Errorf("megablock %s: %v\n%swant status 1 and %q", strings.Join(args, " "), err, stderr, why)
+	if fmt.Sprint(err) != fmt.Sprint("exit status ", status) || !strings.Contains(stderr, why) {
+		t.Errorf("megablock %s: %v\n%swant status %d and %q", strings.Join(args, " "), err, stderr, status, why)
 	}
 }
 

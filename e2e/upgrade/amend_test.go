@@ -296,7 +296,7 @@ func TestOperatorsAndACouncilApproveWithKeysThatStayOffline(t *testing.T) {
 		Run(t, append([]string{"amend", online, "--from", format.AddressOf(key).Checksummed(), "--prepare", file, "--reference", "1"}, args...)...)
 		Run(t, "sign", "--home", string(vault), "--key", name, file)
 		WantText(t, Run(t, "send", online, file), "applied")
-		RunFailing(t, "duplicate", "send", online, file)
+		WantText(t, Run(t, "send", online, file), "applied", "rejected at leg 0: duplicate")
 	}
 	board := testnet.Key("", "")
 	for _, v := range c.operators {

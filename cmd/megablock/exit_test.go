@@ -1,0 +1,126 @@
+package main
+
+import (
+	"io"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/node/config"
+)
+
+// A desk is a home with the key "alice", on a chain that has a charter and commits whenever something is offered.
+type desk struct {
+	t     *testing.T
+	home  config.Home
+	chain *apitest.Chain
+	nodes []*apitest.Node
+}
+
+func newDesk(t *testing.T) desk {
+	d := desk{t: t}
+	d.home, d.chain = homeOnAChain(t)
+	d.chain.Indexed = true
+	for i := range d.chain.Genesis.Validators {
+		d.nodes = append(d.nodes, d.chain.Serve(i, nil))
+		d.chain.Genesis.Validators[i].API = d.nodes[i].URL
+	}
+	succeed(t, d.chain.Genesis.Save(d.home.GenesisFile()))
+	d.chain.Adopt(0, 1, 2, 3)
+	for range 2 * genesis.FirstNotice {
+		d.chain.Commit(apitest.Plan{})
+	}
+	return d
+}
+
+// run returns the exit status of a command and all that it prints. The word ” is an empty argument.
+func (d desk) run(stdout io.Writer, line string) (status int, output string) {
+	var screen strings.Builder
+	args := strings.Fields(line)
+	for i := range args {
+		args[i] = strings.TrimSuffix(args[i], "''")
+	}
+	ended := make(chan error)
+	go func() {
+		ended <- (&cli{stdout: io.MultiWriter(stdout, &screen), stderr: &screen}).execute(d.t, d.home, args...)
+	}()
+	for {
+		select {
+		case err := <-ended:
+			if err != nil {
+				status = exitStatus(err)
+			}
+			return status, screen.String()
+		case <-time.After(time.Millisecond):
+			if d.chain.Offered() > 0 {
+				d.chain.Commit(apitest.Plan{})
+			}
+		}
+	}
+}
+
+func (d desk) want(status int, text, line string) (output string) {
+	d.t.Helper()
+	got, output := d.run(io.Discard, line)
+	if got != status || !strings.Contains(output, text) {
+		d.t.Errorf("%s: want status %d and %q, got %d:\n%s", line, status, text, got, output)
+	}
+	return output
+}
+
+func idSent(output string) string { return strings.Fields(output)[1] }
+
+const pay = "tx --timeout 10m --from alice "
+
+func TestARepeatedPaymentHasTheStatusOfTheFirst(t *testing.T) {
+	d := newDesk(t)
+	first := idSent(d.want(0, "applied", pay+"--reference 1 notes write a b"))
+	second := idSent(d.want(0, first, pay+"--reference 1 notes write a b"))
+	d.want(0, first, "receipt --timeout 10m "+second)
+	d.want(64, "other legs", pay+"--reference 1 notes write a c")
+	d.want(64, "another memo", pay+"--reference 1 --memo more notes write a b")
+
+	rejected := idSent(d.want(1, "rejected", pay+"--reference 2 notes nonsense"))
+	d.want(1, rejected, pay+"--reference 2 notes nonsense")
+	d.want(1, rejected, "reference --timeout 10m @alice 2")
+	d.want(1, rejected, "receipt --timeout 10m "+rejected)
+	d.want(1, "rejected", pay+"notes nonsense")
+}
+
+func TestNoMishapSaysNeverOfAPaymentThatHasApplied(t *testing.T) {
+	d := newDesk(t)
+	file := filepath.Join(t.TempDir(), "payment.json")
+	d.want(0, "", pay+"--reference 1 --prepare "+file+" notes write a b")
+	d.want(0, "", "sign --key alice "+file)
+	id := idSent(d.want(0, "applied", "send --timeout 10m "+file))
+	lines := []string{"receipt " + id, "reference @alice 1", "send " + file, "tx --from alice notes write a b --reference 1", "account open --from alice @alice --reference=1"}
+	for _, line := range lines[:2] {
+		if status, output := d.run(fullDisk{}, line); status != 3 {
+			t.Errorf("%s to a full disk: status %d: %s", line, status, output)
+		}
+	}
+	for _, node := range d.nodes {
+		node.Stop()
+	}
+	for _, line := range lines {
+		d.want(3, "do not pay anew", line+" --timeout 20ms")
+		d.want(64, "missing unit", "--timeout=30 "+line)
+		d.want(64, "no such file", line+" --ca missing.pem")
+	}
+	d.want(64, "no such file", "send missing.json")
+	d.want(64, "accepts 1 arg", "receipt")
+	d.want(1, "deadline", "tx --from alice --timeout 20ms notes write a b")
+	d.want(1, "missing unit", "roots --timeout 30")
+}
+
+func TestAFileThatIsSentEarlyStaysInDoubt(t *testing.T) {
+	d := newDesk(t)
+	file := filepath.Join(t.TempDir(), "payment.json")
+	d.want(0, "", pay+"--reference 1 --not-before 2100-01-01T00:00:00Z --prepare "+file+" notes write a b")
+	d.want(0, "", "sign --key alice "+file)
+	id := idSent(d.want(3, "anyone can send it", "send --timeout 10m "+file))
+	d.want(3, "untimely", "receipt --timeout 10m "+id)
+}

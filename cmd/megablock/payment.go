@@ -1,0 +1,123 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os/signal"
+	"slices"
+	"syscall"
+	"time"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+)
+
+// send submits a transaction, and fails unless it applies or an earlier one with its reference has.
+func (c *cli) send(ctx context.Context, s *session, t client.Transaction) (view, error) {
+	// A pipe that has lost its reader would otherwise end the process, with a status that says failure.
+	signal.Ignore(syscall.SIGPIPE)
+	t.Sending = func(id format.ID) { c.tell("sending", "sending ", id.String()) }
+	return s.submit(ctx, t)
+}
+
+func (s *session) submit(ctx context.Context, t client.Transaction) (view, error) {
+	tx, err := s.Unsigned(t)
+	if err != nil {
+		return nil, err
+	}
+	s.sending.Store(true)
+	// The charters are proven meanwhile, so that the charge adds one round trip at most.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { _, _ = s.Terms(ctx, client.ReadOptions{}) }()
+	receipt, err := s.Submit(ctx, t)
+	if err != nil {
+		return nil, unsettled(tx, err)
+	}
+	charge := make(chan chargeView, 1)
+	go func() {
+		charge <- viewCharge(ctx, func(ctx context.Context) (uint64, error) { return s.ChargeOf(ctx, receipt, tx, client.ReadOptions{}) })
+	}()
+	v := s.explain(ctx, receipt, tx)
+	v.chargeView = <-charge
+	return s.conclude(ctx, receipt, v)
+}
+
+// unsettled returns the error of a submission that has ended without a receipt.
+func unsettled(tx *format.Tx, err error) error {
+	sent, ok := errors.AsType[*client.SubmitError](err)
+	if !ok {
+		return err
+	}
+	switch holder, reference := tx.Reference(); {
+	case reference == 0 && sent.MaySettle():
+		return withStatus(exitUnknown, fmt.Errorf("%w\nIt may yet settle: before sending it anew, check 'megablock receipt %s'", err, sent.ID))
+	case reference == 0:
+		return withStatus(exitFailure, err)
+	case sent.MaySettle() || errors.Is(err, client.ErrLapsed):
+		return withStatus(exitUnknown, fmt.Errorf("%w\nThe payment may yet settle: %s", err, referenceAdvice(holder, reference)))
+	}
+	return withStatus(exitUsage, errors.Join(err, errUndecided))
+}
+
+func referenceAdvice(holder format.Address, reference uint64) string {
+	return fmt.Sprintf("send it only with the same reference, or check 'megablock reference @%s %d'", holder.Checksummed(), reference)
+}
+
+// conclude judges a payment by the receipt of one signing. If that has a reference and did not use it, the
+// payment's fate is that of the transaction which did, and is not known until there is one.
+func (s *session) conclude(ctx context.Context, r *client.Receipt, v receiptView) (view, error) {
+	// Only ordering rejects a transaction before it has used its reference.
+	if v.Lacking != "" && r.Part == format.NodePart && r.Outcome.Status == format.Rejected && (v.tx == nil || !r.Decides(v.tx)) {
+		details, err := s.Inspect(ctx, r, true, client.ReadOptions{})
+		if err != nil {
+			return v, withStatus(exitUnknown, errors.Join(fmt.Errorf("find out whether it has used a reference: %w", err), errUndecided))
+		}
+		v.tx, v.ranAsBundle = cmp.Or(v.tx, details.Tx), details.Ordered > 0
+	}
+	if v.tx == nil {
+		return v, withStatus(exitFailure, v.failure())
+	}
+	holder, reference := v.tx.Reference()
+	if v.ranAsBundle || r.Decides(v.tx) {
+		return v, withStatus(exitFailure, v.failure())
+	}
+	fate, err := s.Reference(ctx, holder, reference, client.ReadOptions{})
+	if err != nil || fate.Entry == nil {
+		advice := "Another copy may apply, or may have: " + referenceAdvice(holder, reference)
+		if until := v.tx.Sections().NotAfter; until > r.Certificate.Manifest.Time {
+			advice += fmt.Sprintf("\nIts seals are public now. Until %s anyone can send it, unless its reference is used first", time.UnixMilli(until).UTC().Format(time.RFC3339))
+		}
+		return v, withStatus(exitUnknown, errors.Join(fmt.Errorf("this copy changed nothing: %s", v.outcomeText()), err, errors.New(advice)))
+	}
+	if !samePayment(v.tx, fate.Entry.Tx) && fate.Entry.Outcome.Status == format.Applied {
+		return v, withStatus(exitUsage, fmt.Errorf("this copy changed nothing: %s\nA transaction with other legs or another memo has applied with that reference: see 'megablock receipt %s'",
+			v.outcomeText(), fate.Entry.ID))
+	}
+	other := s.explain(ctx, fate.Entry.Receipt, fate.Entry.Tx)
+	other.Copy = &copyView{v.ID, v.outcomeView, v.chargeView}
+	return other, withStatus(exitFailure, other.failure())
+}
+
+// samePayment reports whether two transactions do the same for the same accounts, whoever signed and sent them, and whenever.
+func samePayment(a, b *format.Tx) bool {
+	if len(a.Legs) != len(b.Legs) || !bytes.Equal(a.Memo(), b.Memo()) || !slices.Equal(a.Sections().Feeds, b.Sections().Feeds) {
+		return false
+	}
+	for i, leg := range a.Legs {
+		if leg.App != b.Legs[i].App || !bytes.Equal(leg.Call, b.Legs[i].Call) || a.Actor(i) != b.Actor(i) {
+			return false
+		}
+	}
+	return true
+}
+
+// A copyView is a signing that changed nothing, where another has decided the payment.
+type copyView struct {
+	ID format.ID `json:"id"`
+	outcomeView
+	chargeView
+}

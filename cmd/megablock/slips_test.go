@@ -1,0 +1,156 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/node/testnet"
+)
+
+// guarded runs a command line as far as its flags, and reports whether the command itself would have run.
+func guarded(args ...string) (ran bool) {
+	root := (&cli{stdout: io.Discard, stderr: io.Discard}).command()
+	cmd, _, _ := root.Find(args)
+	cmd.Args, cmd.RunE = cobra.ArbitraryArgs, func(*cobra.Command, []string) error { return nil }
+	cmd.PreRun = func(*cobra.Command, []string) { ran = true }
+	root.SetArgs(args)
+	guardFlags(root, args)
+	_ = root.Execute()
+	return ran
+}
+
+func TestNoFlagOfAnyCommandTakesAnEmptyValueOrAnotherFlag(t *testing.T) {
+	var visit func(*cobra.Command)
+	visit = func(cmd *cobra.Command) {
+		for _, sub := range cmd.Commands() {
+			visit(sub)
+		}
+		cmd.Flags().AddFlagSet(cmd.InheritedFlags())
+		cmd.Flags().VisitAll(func(f *pflag.Flag) {
+			slips := [][]string{{"--" + f.Name, "--json"}, {"--" + f.Name, "--reference=5"}, {"--" + f.Name, "--"}, {"--" + f.Name, "-h"}}
+			if f.NoOptDefVal != "" { // It needs no value.
+				slips = [][]string{{"--" + f.Name, "--" + f.Name + "=false"}}
+			} else if f.Name != "memo" {
+				slips = append(slips, []string{"--" + f.Name, ""}, []string{"--" + f.Name, " "}, []string{"--" + f.Name + "="})
+			}
+			for _, slip := range slips {
+				if guarded(append(strings.Fields(cmd.CommandPath())[1:], slip...)...) {
+					t.Errorf("%s takes %q", cmd.CommandPath(), slip)
+				}
+			}
+		})
+	}
+	visit(new(cli).command())
+	for _, line := range [][]string{{"--memo", ""}, {"--memo=--dry-run"}, {"--memo", "-- with thanks"}, {"--dry-run", "--dry-run"}, {"--node", "a:1,b:2", "--node", "c:3"}} {
+		if !guarded(append([]string{"tx"}, line...)...) {
+			t.Errorf("tx refuses %q", line)
+		}
+	}
+	for _, line := range [][]string{{"--node", "a:1,"}, {"--reference", "2027_1"}, {"--reference", "0x10"}} {
+		if guarded(append([]string{"tx"}, line...)...) {
+			t.Errorf("tx takes %q", line)
+		}
+	}
+}
+
+func TestAnUnsetVariableSendsNothing(t *testing.T) {
+	d := newDesk(t)
+	before := d.chain.Height()
+	d.want(1, "would take --dry-run", pay+"--memo --dry-run notes write a b")
+	d.want(64, "would take --reference=5", pay+"--memo --reference=5 notes write a b")
+	d.want(1, "is empty", pay+"--sponsor '' notes write a b")
+	d.want(1, "is empty", pay+"notes write '' a b")
+	d.want(1, "is empty", pay+"--reference 1 --prepare "+filepath.Join(t.TempDir(), "f")+" --not-before '' notes write a b")
+	if d.chain.Height() != before {
+		t.Error("something was sent")
+	}
+}
+
+func addressOf(name string) format.Address { return format.AddressOf(testnet.Key("test", name)) }
+
+// jointOf returns an account of two keys, whose address does or does not pass for a key.
+func jointOf(passes bool) account {
+	for i := 0; ; i++ {
+		if policy := must.Get(format.NewPolicy(2, addressOf("first"), addressOf(fmt.Sprint(i)))); policy.Lock().IsKey() == passes {
+			return jointAccount("bank", policy)
+		}
+	}
+}
+
+func TestAnAccountOfSeveralKeysJoinsNoOther(t *testing.T) {
+	d := newDesk(t)
+	const join = "keys join escrow 2 @alice @"
+	d.want(1, "several keys itself", join+jointOf(true).Checksummed)
+	d.want(1, "no checksum", join+jointOf(true).Address.String())
+	d.want(1, "is no key", join+jointOf(false).Address.Checksummed())
+	d.want(0, "mbp1", join+addressOf("bank").Checksummed())
+	d.want(0, jointOf(true).Address.Checksummed(), "account --timeout 10m "+jointOf(true).Checksummed)
+}
+
+func TestNothingIsPaidToAPolicyThatCannotSign(t *testing.T) {
+	d := newDesk(t)
+	policy := format.Policy{Threshold: 2, Keys: []format.Address{addressOf("a"), jointOf(false).Address}}
+	succeed(t, os.WriteFile(policyFile(d.home, "escrow"), must.Get(json.Marshal(policy)), 0o600))
+	d.want(0, "@escrow", "keys")
+	d.want(1, "nobody can sign", pay+"sink pay @escrow")
+	d.want(1, "nobody can sign", "account lock --from alice escrow")
+}
+
+func TestAMistypedAddressGetsNoPower(t *testing.T) {
+	d := newDesk(t)
+	near, stranger := format.AddressOf(apitest.Key), jointOf(false).Address
+	near[20] ^= 1
+	for _, call := range []string{"set council @%s", "validator v0 operator @%s", "grant @%s 1 1 16", "rotate v0 @%s @alice", "add v9 @alice @alice @%s a:1 http://a:2"} {
+		d.want(1, "nearly the address of @alice", "amend --force "+fmt.Sprintf(call, near))
+		d.want(1, "is no key", "amend --force "+fmt.Sprintf(call, stranger))
+	}
+	d.want(0, stranger.Checksummed(), "amend --timeout 10m --json grant @"+stranger.Checksummed()+" 1 1 16")
+	d.want(1, "no checksum", "account lock --from alice "+addressOf("other").String())
+	wantError(t, found(t, nil, "--operator", stranger.String()), "is no key")
+	wantError(t, found(t, nil, "--operator", treasurer.String(), "--asset", "JPY="+stranger.String()), "is no key")
+}
+
+func TestANameStandsForOneAccount(t *testing.T) {
+	d := newDesk(t)
+	policy := must.Get(json.Marshal(jointOf(false).Policy))
+	succeed(t, os.WriteFile(d.home.AccountKeyFile("._alice"), []byte{0, 5, 22, 7}, 0o644))
+	succeed(t, os.WriteFile(policyFile(d.home, addressOf("a").Checksummed()), policy, 0o600))
+	if shown := must.Get(loadAccounts(d.home)).name(jointOf(false).Address); strings.Contains(shown, addressOf("a").Checksummed()) {
+		t.Errorf("a file's name has one address shown as another: %s", shown)
+	}
+	succeed(t, os.WriteFile(policyFile(d.home, "alice"), policy, 0o600))
+	d.want(1, "would stand for two accounts", pay+"sink pay @alice")
+}
+
+type writerFunc func([]byte)
+
+func (f writerFunc) Write(b []byte) (int, error) { f(b); return len(b), nil }
+
+func TestAFollowedHeightIsSavedBeforeItIsShown(t *testing.T) {
+	d := newDesk(t)
+	d.chain.Offer(d.chain.Sign(0, d.chain.Height()+2, apitest.Write("a", "b")))
+	paid := d.chain.Commit(apitest.Plan{})
+	ctx, stop := context.WithCancel(t.Context())
+	var floor format.Height
+	read := writerFunc(func([]byte) {
+		floor = must.Get(seenDir(d.home.SeenDir(d.chain.Genesis.Hash().String())).height(vfs.Default))
+		stop()
+	})
+	err := (&cli{stdout: read, stderr: io.Discard}).run(ctx, strings.Fields("history notes --after 1 --follow --timeout 10m --home "+string(d.home)))
+	if floor < paid {
+		t.Errorf("height %d is shown while the next command may read at %d: %v", paid, floor, err)
+	}
+}

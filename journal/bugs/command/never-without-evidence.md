@@ -1,0 +1,16 @@
+# Commands said "never" of payments that had applied, or could
+
+Found by model-run tests of the clients and of the rules at 5083a1bd (clients-8, clients-9, rules-2), and by a reading of their causes (the repeated `tx --reference`).
+
+`receipt` exited with 1 for an applied payment if its output could not be written, or a flag was mistyped. `send` exited with 1 for a file that came early or met a suspended application, and anyone could then send it from the public history.
+`tx --reference`, repeated after it had paid, exited with 1 as a duplicate, and also while the nodes were down.
+
+Status 1 was the default for every error that nobody had marked as doubt, and it judged one signing, where a reference or a file outlives that.
+
+For a command that looks a payment up, or has a reference or a file, only evidence now gives 1: the verified receipt that used the reference, or for an ID its receipt or lapse.
+Any other receipt leads to a lookup of the reference. The network's failures give 3, and all others 64, so that a script that repeats on 3 does not loop on a typing error.
+A repeat of an applied payment exits with 0, but only if its legs, actors and memo are the same. It costs a duplicate two more round trips.
+
+A file whose time is over stays at 3. That its reference is unused is only the nodes' unsigned word, and to prepare it again with that reference is safe anyway.
+
+Tests: `TestARepeatedPaymentHasTheStatusOfTheFirst`, `TestNoMishapSaysNeverOfAPaymentThatHasApplied` and `TestAFileThatIsSentEarlyStaysInDoubt`.
