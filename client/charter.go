@@ -19,6 +19,8 @@ func (v *Verifier) Charters() []*genesis.Charter { return v.book.Charters() }
 // Links verifies consecutive encoded links, and keeps their charters. Links are counted from 0,
 // and it skips those that it has.
 func (v *Verifier) Links(first int, links ...[]byte) error {
+	v.verifying.Lock()
+	defer v.verifying.Unlock()
 	v.linking.Lock()
 	defer v.linking.Unlock()
 	for i, link := range links {
@@ -32,6 +34,7 @@ func (v *Verifier) Links(first int, links ...[]byte) error {
 		if err != nil {
 			return unverifiable("link %d: %w", first+i, err)
 		}
+		v.review(charter)
 		if v.entered != nil {
 			v.unsaved = append(v.unsaved, slices.Clone(link))
 		}

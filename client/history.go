@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -12,6 +14,8 @@ import (
 
 // MaxHistoryEntries bounds [HistoryQuery.Limit].
 const MaxHistoryEntries = 200
+
+const defaultHistoryEntries = 20
 
 // A HistoryQuery asks for a page of the history of an account, an application or a reference.
 // [format.Tx.Subjects] says which transactions that has.
@@ -24,7 +28,8 @@ type HistoryQuery struct {
 	Limit       int // 20 by default
 }
 
-// An Entry is a transaction in a history, with its verified receipt. Its signatures are not checked again.
+// An Entry is a transaction in a history, with its verified receipt.
+// Its signatures are checked again only if the validators that certified it have since lost their power.
 type Entry struct {
 	*Receipt
 	Tx *format.Tx
@@ -65,13 +70,20 @@ func (c *Client) history(ctx context.Context, q HistoryQuery, wait bool, o ReadO
 		if err != nil {
 			return nil, err
 		}
-		return page, c.confirmUnproven(ctx, l, r, page.Height)
+		if err := c.confirmUnproven(ctx, l, r, page.Height); err != nil {
+			return nil, err
+		}
+		// The next page comes from elsewhere, or one node could keep its reader paging for ever.
+		if len(page.Entries) == 0 && !page.Done && len(c.links) > 1 {
+			c.router.failed(l.index, false, time.Now())
+		}
+		return page, c.checkDated(ctx, q.Subject, page.Entries)
 	})
 }
 
 func (r reading) historyPage(q HistoryQuery, reply *apiv1.GetHistoryResponse) (*HistoryPage, error) {
 	page := &HistoryPage{Done: reply.GetDone(), Oldest: format.Height(reply.GetOldestHeight()), Height: format.Height(reply.GetHeight())}
-	if page.Next.UnmarshalText([]byte(reply.GetNext())) != nil || page.Next.Height == 0 || len(reply.GetEntries()) > MaxHistoryEntries {
+	if page.Next.UnmarshalText([]byte(reply.GetNext())) != nil || page.Next.Height == 0 || len(reply.GetEntries()) > cmp.Or(max(q.Limit, 0), defaultHistoryEntries) {
 		return nil, unverifiable("a page of a history without a cursor, or with too many entries")
 	}
 	evidence := map[uint64][]*apiv1.Certificate{}
@@ -105,6 +117,9 @@ func (r reading) historyPage(q HistoryQuery, reply *apiv1.GetHistoryResponse) (*
 	}
 	if page.Next.Compare(at)*direction < 0 || page.Next.Compare(end) > 0 || page.Next == q.Cursor && !page.Done {
 		return nil, unverifiable("a page of a history ends at %s", page.Next)
+	}
+	if page.Done && !q.NewestFirst && page.Next != end || !page.Done && len(page.Entries) == 0 && page.Next != (format.Cursor{Height: page.Next.Height}) {
+		return nil, unverifiable("a page of a history ends early, at %s", page.Next)
 	}
 	return page, nil
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -37,14 +38,19 @@ type Receipt struct {
 type Verifier struct {
 	signatures *certificate.Verifier
 	highest    atomic.Uint64
+	reviews    atomic.Uint64 // how often a link has changed the validators
 	// kept has a slot for each height modulo its length.
 	kept [keptCertificates]atomic.Pointer[Certificate]
 	// verifying makes the hundred streams that bring a new height at the same
 	// moment share one verification.
 	verifying sync.Mutex
+	// top is the certificate of the highest height, and doubted those that were so until a link disproved
+	// them. A later link may bring their signers back. Both are guarded by verifying.
+	top     *Certificate
+	doubted []*Certificate
 
 	book    *genesis.Book
-	linking sync.Mutex // held while links are added to it
+	linking sync.Mutex // held, after verifying, while links are added to it
 	unsaved [][]byte   // the last of its links; guarded by linking
 	// lacking is called when a certificate names an unknown roster, and entered for each new highest height. Either may be nil.
 	lacking, entered func()
@@ -56,13 +62,14 @@ func NewVerifier(g *genesis.Genesis) *Verifier {
 	return &Verifier{signatures: certificate.Following(book), book: book}
 }
 
-// Height returns the highest height whose certificate has been verified.
+// Height returns the highest height whose certificate has been verified. It falls only if a link
+// shows that the signers of that certificate had no say at its height.
 func (v *Verifier) Height() format.Height { return format.Height(v.highest.Load()) }
 
 // Certificate returns the verified certificate of a height. It looks at
-// evidence only if it does not have one already.
+// evidence only if it has none already that any of today's honest validators must have signed.
 func (v *Verifier) Certificate(height format.Height, evidence []byte) (*Certificate, error) {
-	if known := v.known(height); known != nil {
+	if known := v.known(height); v.suffices(known, evidence) {
 		return known, nil
 	}
 	charters := len(v.book.Charters())
@@ -80,10 +87,15 @@ func (v *Verifier) Certificate(height format.Height, evidence []byte) (*Certific
 	return verified, err
 }
 
+// suffices reports whether a kept certificate spares looking at evidence. One that past validators may have forged must not shut out the true one.
+func (v *Verifier) suffices(kept *Certificate, evidence []byte) bool {
+	return kept != nil && (!v.isDated(kept) || len(evidence) == 0 || bytes.Equal(evidence, kept.Bytes))
+}
+
 func (v *Verifier) verify(height format.Height, evidence []byte) (*Certificate, error) {
 	v.verifying.Lock()
 	defer v.verifying.Unlock()
-	if known := v.known(height); known != nil {
+	if known := v.known(height); v.suffices(known, evidence) {
 		return known, nil
 	}
 	decided, err := v.signatures.Verify(evidence)
@@ -100,9 +112,53 @@ func (v *Verifier) verify(height format.Height, evidence []byte) (*Certificate, 
 			v.entered()
 		}
 		v.highest.Store(uint64(height))
+		v.top = verified
 	}
 	v.kept[height%keptCertificates].Store(verified)
 	return verified, nil
+}
+
+// review forgets what a new charter disproves, which is all that its predecessor's validators
+// have certified from its start on, if they differ. The caller holds verifying.
+func (v *Verifier) review(charter *genesis.Charter) {
+	if v.signatures.SameVoters(charter.Start-1, charter.Start) {
+		return
+	}
+	for i := range v.kept {
+		if c := v.kept[i].Load(); c != nil && c.Manifest.Height >= charter.Start {
+			v.kept[i].Store(nil)
+		}
+	}
+	if v.top != nil && v.top.Manifest.Height >= charter.Start && !slices.Contains(v.doubted, v.top) {
+		v.doubted = append(v.doubted, v.top)
+	}
+	highest := min(v.Height(), charter.Start-1)
+	for _, c := range v.doubted {
+		if _, err := v.signatures.Verify(c.Bytes); err == nil {
+			highest = max(highest, c.Manifest.Height)
+		}
+	}
+	v.highest.Store(uint64(highest))
+	v.reviews.Add(1)
+}
+
+// isDated reports whether a certificate's signers have so little power today that none of them need be honest.
+func (v *Verifier) isDated(c *Certificate) bool {
+	then, now := v.book.Era(c.Manifest.Height), v.book.Era(max(v.Height(), v.book.Reached()))
+	if then == now {
+		return false
+	}
+	signed := map[format.Address]bool{}
+	for _, slot := range c.Signers {
+		signed[then.Roster[slot].ConsensusKey] = true
+	}
+	var power int64
+	for _, validator := range now.Roster {
+		if signed[validator.ConsensusKey] {
+			power += validator.Power
+		}
+	}
+	return power <= now.Roster.Total()/3
 }
 
 // Receipt verifies an encoded receipt with the certificate of its height. Its outputs, if it
@@ -141,14 +197,15 @@ func (v *Verifier) known(height format.Height) *Certificate {
 // pins them, since the verifier may drop one before the reply arrives.
 type holding struct {
 	verifier     *Verifier
+	reviews      uint64 // the verifier's, when it pinned them
 	certificates map[format.Height]*Certificate
 }
 
 // hold returns the known certificates among the count heights up to top.
 func (v *Verifier) hold(top format.Height, count int) holding {
-	h := holding{verifier: v, certificates: map[format.Height]*Certificate{}}
+	h := holding{verifier: v, reviews: v.reviews.Load(), certificates: map[format.Height]*Certificate{}}
 	for height := top; height > 0 && count > 0; height, count = height-1, count-1 {
-		if c := v.known(height); c != nil {
+		if c := v.known(height); c != nil && !v.isDated(c) {
 			h.certificates[height] = c
 		}
 	}
@@ -164,8 +221,10 @@ func (h holding) heights() []uint64 {
 }
 
 func (h holding) certificate(height uint64, evidence []byte) (*Certificate, error) {
-	if c := h.certificates[format.Height(height)]; c != nil {
+	if c := h.certificates[format.Height(height)]; c != nil && h.reviews == h.verifier.reviews.Load() {
 		return c, nil
+	} else if c != nil {
+		evidence = c.Bytes
 	}
 	return h.verifier.Certificate(format.Height(height), evidence)
 }

@@ -125,7 +125,7 @@ export class Client {
     const body = "sender" in transaction ? transaction : bodyFor(transaction, this.genesis.hash, BigInt(expiryOf(receipt.id)));
     return chargeOf((height) => this.#verifier.charterAt(height), this.genesis.window, body, receipt, () => this.#ask(limits, megablockHedgeMs, async (node, signal) => {
       const { megablock } = await node.bulk.getMegablock({ height: BigInt(receipt.height), paged: true, firstPart: receipt.certificate.applications.length }, { signal });
-      return verifyOrdered(receipt, megablock?.transcript ?? empty, megablock?.parts.at(0)?.results ?? empty);
+      return verifyOrdered(receipt, megablock?.transcript ?? empty, megablock?.parts.at(0)?.results ?? empty, signal);
     }));
   }
 
@@ -233,7 +233,7 @@ export class Client {
       for (let page = first; ; page = (await ask({ height, firstPart: parts.length })).megablock) {
         proven(page?.parts.length && parts.length + page.parts.length <= certificate.applications.length + 1, "a page has no parts, or too many");
         parts.push(...page.parts);
-        if (page.nextPart === 0) return { ...verifyMegablock(certificate, first?.transcript ?? empty, parts), height: certificate.height };
+        if (page.nextPart === 0) return { ...(await verifyMegablock(certificate, first?.transcript ?? empty, parts, signal)), height: certificate.height };
         proven(page.nextPart === parts.length && parts.length <= certificate.applications.length, "the next page does not follow");
         const sent = page.parts.flatMap((part) => [part.results, ...part.segments.flatMap((segment) => segment.transactions)]);
         proven(sent.reduce((size, { length }) => size + length, 0) >= leastPageBytes, "parts are left out without need");
@@ -261,14 +261,18 @@ export class Client {
       const minHeight = BigInt(this.height);
       const reply = await node.api.getHistory({ ...whose, cursor, newestFirst, limit, wait, minHeight, proof: {} }, { signal });
       proven(reply.height >= minHeight && reply.entries.length <= (limit || 20), "the page is stale or too long");
+      // A cursor from the future would make a subscriber skip all that comes until then.
+      await this.#chain.confirm(node, Number(reply.height));
       const entries: Entry[] = [];
       for (const sent of reply.entries) {
-        const { id, body } = decodeTransaction(sent.transaction);
-        entries.push({ transaction: body, receipt: await this.#chain.receipt(node, id, sent.receipt, reply.certificates) });
+        const transaction = decodeTransaction(sent.transaction);
+        const receipt = await this.#chain.receipt(node, transaction.id, sent.receipt, reply.certificates);
+        await this.#chain.checkDated(transaction, receipt, "account" in subject && Boolean(subject.reference), signal);
+        entries.push({ transaction: transaction.body, receipt });
       }
-      verifyPage(subject, entries, cursor, reply.next, newestFirst);
-      // A cursor from the future would make a subscriber skip all that comes until then.
-      if (!cursor || placeOf(reply.next).height > placeOf(cursor).height) await this.#chain.confirm(node, placeOf(reply.next).height - 1);
+      verifyPage(subject, entries, cursor, reply, newestFirst);
+      // The next page comes from elsewhere, or one node could keep its reader paging for ever.
+      if (entries.length === 0 && !reply.done) this.#chain.router.blame(node, new Unanswered("the page is empty"));
       return { entries, next: reply.next, done: reply.done, oldestHeight: Number(reply.oldestHeight) };
     });
   }
@@ -286,13 +290,15 @@ export class Client {
   }
 
   /** The transaction that used a reference of an account. That there is none is one node's word, about the heights that it keeps. */
-  async reference(account: Address, reference: bigint, limits: Limits = {}): Promise<Entry | undefined> {
+  async reference(account: Address, reference: bigint, { timeoutMs = readMs, signal }: Limits = {}): Promise<Entry | undefined> {
     wellFormed(reference > 0n, "a reference is not zero");
-    for (let cursor: string | undefined; ; ) {
-      const page = await this.history({ account, reference }, { ...limits, cursor, newestFirst: true, limit: 1 });
-      if (page.entries.length > 0 || page.done || page.next === cursor) return page.entries.at(0);
+    const deadline = performance.now() + timeoutMs;
+    for (let cursor: string | undefined; performance.now() < deadline; ) {
+      const page = await this.history({ account, reference }, { timeoutMs: Math.ceil(deadline - performance.now()), signal, cursor, newestFirst: true, limit: 1 });
+      if (page.entries.length > 0 || page.done) return page.entries.at(0);
       cursor = page.next;
     }
+    throw new Unanswered(`the pages of the history did not end within ${timeoutMs} ms`);
   }
 
   /** Ends all calls and connections. */

@@ -14,7 +14,8 @@ import { application } from "../src/schema.js";
 import { actingFor, draft, Key, Proposal, signTogether, type Terms } from "../src/signing.js";
 import type { Certificate } from "../src/verify/certificate.js";
 import { belongs, type Entry } from "../src/verify/history.js";
-import { decodeResults, decodeTranscript, readPurse } from "../src/verify/megablock.js";
+import { decodeTranscript, readPurse } from "../src/verify/megablock.js";
+import { rootOfResults } from "../src/verify/results.js";
 import { type Receipt, verifyReceipt } from "../src/verify/verifier.js";
 
 const file = (path: string) => readFileSync(new URL(`../../../../${path}`, import.meta.url), "utf8").trim();
@@ -96,9 +97,9 @@ test("what belongs in a history", () => {
   assert.ok(belongs({ account: payee }, entry({ legs }, { outcome: { status: "applied" }, outputs: [{ values: [Uint8Array.of(1, 65)], events: [] }] })));
 });
 
-test("results, purses and transcripts", () => {
-  assert.deepEqual(decodeResults(bytesOf("results")).root, decodeManifest(bytesOf("manifest")).applications[0].results);
-  assert.equal(hex(decodeResults(bytesOf("outputs.results")).root), vectors["outputs.results.root"]);
+test("results, purses and transcripts", async () => {
+  assert.deepEqual(await rootOfResults(bytesOf("results"), Infinity), decodeManifest(bytesOf("manifest")).applications[0].results);
+  assert.equal(hex(await rootOfResults(bytesOf("outputs.results"), Infinity)), vectors["outputs.results.root"]);
   const purse = decode(bytesOf("purse"), readPurse);
   assert.deepEqual([purse.coins, purse.obligations[0].issuer], [[{ asset: "EUR", amount: 5n }, { asset: "USD", amount: 1000n }], "lending"]);
   assert.deepEqual(decodeTranscript(bytesOf("transcript")), [[purse]]);

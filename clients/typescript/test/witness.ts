@@ -10,6 +10,7 @@ import { Verifier, verifyReceipt } from "../src/verify/verifier.js";
 const [file, [name, ...args], whom] = JSON.parse(process.argv[2]) as [string, [string, ...never[]], string[] | number];
 const genesis = parseGenesis(file);
 const bytes = (base64: string) => Uint8Array.from(Buffer.from(base64, "base64"));
+const patient = { timeoutMs: 120_000 };
 const files = new Map<string, Uint8Array>();
 const row = (application: string, key: string) => ({ application, key: bytes(key), decode: hex });
 const expiry = async (c: Client, application: string, timeoutMs?: number) =>
@@ -53,6 +54,11 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
     await client().read(row(application, key), { timeoutMs: 120_000 });
     return process.memoryUsage.rss() - before;
   },
+  bytesForMegablock: async () => {
+    const before = process.memoryUsage.rss();
+    await client().megablock();
+    return process.memoryUsage.rss() - before;
+  },
   readsKeepUp: (application: string, key: string, c: Client = client()) => grows(async () => (await c.read(row(application, key))).certificate.height),
   query: (application: string, call: string) => client().query({ application, call: bytes(call), decode: hex }),
   expiry: (application: string, timeoutMs?: number) => expiry(client(), application, timeoutMs),
@@ -63,6 +69,20 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
   send: (transaction: string, timeoutMs?: number) => client().send(bytes(transaction), { timeoutMs }),
   schema: (application: string) => client().schema(application),
   history: (account: string, cursor: string) => client().history({ account: new Address(bytes(account)) }, { cursor }),
+  reference: async (account: string, reference: number) => (await client().reference(new Address(bytes(account)), BigInt(reference), patient))?.receipt.outcome.status,
+  // Each step is a link, or a height and its certificate. The answer has the verifier's height after each, or 0 if it refused the step.
+  heights: (steps: (string | [number, string])[]) => {
+    const verifier = new Verifier(genesis);
+    return steps.map((step) => {
+      try {
+        if (typeof step === "string") verifier.addLink(verifier.charters.length - 1, bytes(step));
+        else verifier.certificate(step[0], bytes(step[1]));
+        return verifier.height;
+      } catch {
+        return 0;
+      }
+    });
+  },
   sync: async () => {
     const c = client();
     return [await c.sync(), c.charter.hash];

@@ -93,6 +93,9 @@ func (v *Verifier) voters(height format.Height) *voters {
 	return v.eras.Get(v.book.Era(height), votersOf)
 }
 
+// SameVoters reports whether two heights have the same consensus keys, with the same powers.
+func (v *Verifier) SameVoters(a, b format.Height) bool { return v.voters(a).hash == v.voters(b).hash }
+
 // Fits returns an error unless a certificate is small enough to be worth decoding.
 func (v *Verifier) Fits(b []byte) error {
 	signedHeader, manifest, err := Split(b)
@@ -124,8 +127,10 @@ func (v *Verifier) Verify(b []byte) (*Certificate, error) {
 	if string(d.chainID) != v.chainID() {
 		return nil, fmt.Errorf("%w: it belongs to a network with another genesis", ErrInvalid)
 	}
-	if c.Height > genesis.Notice && !bytes.Equal(d.validatorsHash, voters.hash[:]) {
+	if other := !bytes.Equal(d.validatorsHash, voters.hash[:]); other && c.Height > genesis.Notice {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, ErrUnknownRoster)
+	} else if other {
+		return nil, fmt.Errorf("%w: it names other validators than the genesis", ErrInvalid)
 	}
 	if err := voters.verify(d); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)

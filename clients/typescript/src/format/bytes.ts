@@ -148,6 +148,7 @@ export class Reader {
 
   /** A `uint` that is a height, a time or a size. */
   number(): number {
+    if (this.source[this.offset] < 0x80) return this.source[this.offset++];
     const n = Number(this.uint());
     wellFormed(Number.isSafeInteger(n), "a number is too large");
     return n;
@@ -155,6 +156,13 @@ export class Reader {
 
   bytes(): Uint8Array {
     return this.raw(this.number());
+  }
+
+  /** Passes over `bytes`. */
+  skip(): void {
+    const size = this.number();
+    wellFormed(size <= this.left, "the bytes end early");
+    this.offset += size;
   }
 
   text(): string {

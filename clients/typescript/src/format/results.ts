@@ -4,10 +4,13 @@ import { decode, equal, hash, hex, type Reader, tag, unhex, Writer, zeros } from
 import { climb, fold, type Path, readPath } from "./merkle.js";
 
 export const nodePart = 255;
+const mostApplications = 64;
 
 export interface Roots {
   state: Uint8Array;
   results: Uint8Array;
+  /** How many segments the results have. The node's own part counts none, and may have one. */
+  segments?: number;
 }
 
 export interface Manifest {
@@ -30,7 +33,7 @@ export function decodeManifest(bytes: Uint8Array): Manifest {
     r.list(() => [r.uint(), r.uint()]); // overruns
     r.uint(); // full
     r.raw(80 + 7 * 32); // the draw
-    const applications = r.list(() => (r.uint(), r.uint(), roots()));
+    const applications = r.list(() => ({ segments: r.number(), ...(r.uint(), roots()) }), mostApplications);
     const [node, combined] = [roots(), r.raw(32)];
     const leaves = [...applications, node].map((part) => hash(tag(0), part.state, part.results));
     wellFormed(equal(combined, fold(leaves)), "a manifest's roots do not make its combined root");

@@ -178,23 +178,36 @@ export function assemble(body: Body, signed: Uint8Array, seals: Seal[], path: Pa
   return { id: idOf(body, signed), body, bytes };
 }
 
+/** That a key has signed a message, or a root that the path leads to from there. */
+export interface Signing {
+  key: Address;
+  /** The party that it seals for. The sender's own has none. */
+  party?: Party;
+  path: Path;
+  signature: Uint8Array;
+}
+
 /** Decodes a transaction. It checks no signature, since neither an ID nor a receipt covers those. */
-export function decodeTransaction(bytes: Uint8Array): SignedTransaction {
+export const decodeTransaction = (bytes: Uint8Array): SignedTransaction => decodeSignings(bytes).transaction;
+
+export function decodeSignings(bytes: Uint8Array): { transaction: SignedTransaction; signings: Signing[] } {
   wellFormed(bytes.length <= maxBytes, `a transaction has at most ${maxBytes} bytes`);
   return decode(bytes, (r) => {
     const body = readBody(r);
-    const id = idOf(body, r.since(0));
+    const [id, signings] = [idOf(body, r.since(0)), [] as Signing[]];
     wellFormed(body.parties.length === 0 || r.takes(0x80), "a transaction has parties and no seals");
-    for (const { policy } of body.parties) {
-      for (let i = 0, last = -1; i < policy.threshold; i++) {
-        const { key }: Seal = { key: r.u8(), path: readPath(r, maxPath), signature: r.raw(64) };
-        wellFormed(key > last && key < policy.keys.length, "seals are out of order");
+    for (const party of body.parties) {
+      for (let i = 0, last = -1; i < party.policy.threshold; i++) {
+        const { key, ...seal }: Seal = { key: r.u8(), path: readPath(r, maxPath), signature: r.raw(64) };
+        wellFormed(key > last && key < party.policy.keys.length, "seals are out of order");
         last = key;
+        signings.push({ ...seal, key: party.policy.keys[key], party });
       }
     }
-    wellFormed(r.left === 64 || (r.takes(0x81) && readPath(r, maxPath).length > 0), "a transaction does not end in a signature");
-    r.raw(64);
-    return { id, body, bytes };
+    const path = r.left !== 64 && r.takes(0x81) ? readPath(r, maxPath) : undefined;
+    wellFormed(r.left === 64 && path?.length !== 0, "a transaction does not end in a signature");
+    signings.push({ key: body.sender, path: path ?? [], signature: r.raw(64) });
+    return { transaction: { id, body, bytes }, signings };
   });
 }
 

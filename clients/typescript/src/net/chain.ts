@@ -1,10 +1,12 @@
 // Keeps the verifier abreast of the network: its newest height, and its charters.
 import { Forged, proven, Refused, Unanswered } from "../errors.js";
-import { empty } from "../format/bytes.js";
+import { empty, hex } from "../format/bytes.js";
 import { powerOf } from "../format/genesis.js";
 import { decodeReceipt } from "../format/results.js";
+import type { SignedTransaction } from "../format/transaction.js";
 import type { Certificate as Encoded, Receipt as Sent } from "../gen/megablock/api/v1/api_pb.js";
 import type { Certificate } from "../verify/certificate.js";
+import { holderSignedExpiry, verifySignatures } from "../verify/history.js";
 import { type Receipt, type Verifier, verifyReceipt } from "../verify/verifier.js";
 import { explain, type Node } from "./node.js";
 import type { Router } from "./router.js";
@@ -57,6 +59,34 @@ export class Chain {
     const claim = decodeReceipt(sent.proof);
     const encoded = certificates.find((c) => c?.height === BigInt(claim.height))?.encoding;
     return verifyReceipt(claim, sent.outputs, id, await this.certificate(node, claim.height, encoded), this.verifier.genesis.window);
+  }
+
+  /**
+   * Past validators can certify anything at their own heights, and in a history the node chooses both the height and the transaction.
+   * So such an entry needs its signatures. The fate of a reference also needs today's validators, unless those have pruned the height.
+   */
+  async checkDated(transaction: SignedTransaction, { certificate }: Receipt, ofReference: boolean, signal: AbortSignal): Promise<void> {
+    if (!this.verifier.isDated(certificate)) return;
+    verifySignatures(transaction, this.verifier.genesis.hash);
+    if (!ofReference) return;
+    proven((await this.#upheld(certificate, signal)) ?? holderSignedExpiry(transaction.body),
+      `only past validators certify transaction ${transaction.id}, and too few of today's confirm height ${certificate.height}`);
+  }
+
+  /** Whether over a third of the power has a certificate's root or another one, or undefined if too few have any. */
+  #upheld({ height, combined }: Certificate, signal: AbortSignal): Promise<boolean | undefined> {
+    const { router, verifier } = this;
+    return new Promise((resolve) => {
+      const [same, other, heard]: Node[][] = [[], [], []];
+      void Promise.all(router.nodes.map(async (node) => {
+        const reply = await node.api.getRoots({ height: BigInt(height) }, { timeoutMs: callMs, signal }).catch(() => undefined);
+        if (reply) (reply.combinedRoot === hex(combined) ? same : other).push(node);
+        if (router.includesHonest(same) || router.includesHonest(other)) resolve(router.includesHonest(same));
+        heard.push(node);
+        const quorum = 3n * powerOf(router.validatorsOf(heard)) > 2n * powerOf(verifier.charterAt(verifier.height).validators);
+        if (quorum && other.length === 0) resolve(undefined);
+      })).then(() => resolve(undefined));
+    });
   }
 
   /** Has a node prove that the network has reached the height that it names in a reply without proof. */

@@ -1,8 +1,10 @@
 // What belongs in a history, and in which order: docs/reference/signers.md.
+import { verify } from "#platform";
 import { proven, wellFormed } from "../errors.js";
-import { concat, empty } from "../format/bytes.js";
+import { concat, empty, equal, hash, tag } from "../format/bytes.js";
+import { climb } from "../format/merkle.js";
 import { nodePart, type Output, type Place } from "../format/results.js";
-import type { Body, Leg } from "../format/transaction.js";
+import { type Body, decodeSignings, encodeBody, type Leg, sealed, type SignedTransaction } from "../format/transaction.js";
 import { Address, leadingValues } from "../format/values.js";
 import type { Receipt } from "./verifier.js";
 
@@ -41,24 +43,41 @@ export function belongs(subject: Subject, { transaction: t, receipt: { outcome, 
   ].some(isSubject);
 }
 
+/** Verifies that a transaction was signed and sealed for a network by the keys that it names. */
+export function verifySignatures({ body, bytes }: SignedTransaction, genesis: Uint8Array): void {
+  proven(equal(body.genesis, genesis), "an entry is of another network");
+  for (const { key, party, path, signature } of decodeSignings(bytes).signings) {
+    const message = party ? sealed(body, party.account) : encodeBody(body);
+    proven(verify(signature, path.length > 0 ? concat(tag("R"), climb(hash(message), path)) : message, key.bytes), "an entry has a wrong signature");
+  }
+}
+
+/** Whether the keys that a reference's holder is named after have signed the expiry, which ties a transaction to its time. */
+export const holderSignedExpiry = ({ parties, times }: Body): boolean => parties.length === 0 || (!times && parties[0].policy.lock.equals(parties[0].account));
+
 /** The cursor just before a receipt. */
 export const cursorOf = ({ height, part, ordered, index }: Place): string => [height, part, ordered, index].join(".");
 
 export function placeOf(cursor: string): Place {
   wellFormed(/^\d{1,15}((\.\d{1,15}){3})?$/.test(cursor), "a cursor is a height, or four numbers with dots between them");
   const [height, part = 0, ordered = 0, index = 0] = cursor.split(".").map(Number);
+  wellFormed(part <= nodePart && index < 2 ** 31, "a cursor's part is at most 255, and its index below 2^31");
   return { height, part, ordered, index };
 }
 
+const startOf = (height: number): Place => ({ height, part: 0, ordered: 0, index: 0 });
 const order = (a: Place, b: Place) => a.height - b.height || a.part - b.part || a.ordered - b.ordered || a.index - b.index;
 
 /** Verifies that entries with verified receipts belong in a history, and lie in order between two cursors. */
-export function verifyPage(subject: Subject, entries: Entry[], from: string | undefined, next: string, newestFirst: boolean): void {
+export function verifyPage(subject: Subject, entries: Entry[], from: string | undefined, page: { next: string; done: boolean; height: bigint }, newestFirst: boolean): void {
   proven(entries.every((entry) => belongs(subject, entry)), "an entry is of another history");
-  const [start, end] = [from ? placeOf(from) : undefined, placeOf(next)];
+  const [given, end, newest] = [placeOf(from || "0"), placeOf(page.next), startOf(Number(page.height) + 1)];
+  const start = newestFirst && order(given, startOf(0)) === 0 ? newest : given;
+  proven(end.height > 0 && order(end, newest) <= 0 && (page.done || order(end, given) !== 0), "the cursor stands still, or lies beyond the page's heights");
+  proven(page.done ? newestFirst || order(end, newest) === 0 : entries.length > 0 || order(end, startOf(end.height)) === 0, "the page ends early");
   const [low, high] = newestFirst ? [end, start] : [start, end];
   const rising = (newestFirst ? entries.toReversed() : entries).map((entry) => entry.receipt);
-  proven(!low || !high || order(low, high) <= 0, "the cursor goes the wrong way");
-  proven(rising.every((place, i) => (i > 0 ? order(rising[i - 1], place) < 0 : !low || order(low, place) <= 0) && (!high || order(place, high) < 0)),
+  proven(order(low, high) <= 0, "the cursor goes the wrong way");
+  proven(rising.every((place, i) => (i > 0 ? order(rising[i - 1], place) < 0 : order(low, place) <= 0) && order(place, high) < 0),
     "the entries are out of order, or beyond the cursors");
 }

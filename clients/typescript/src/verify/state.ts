@@ -6,6 +6,7 @@ import { Fields } from "./wire.js";
 const sha256 = 1n;
 const innerPrefix = 10;
 const maxDepth = 256;
+const maxBytes = 1 << 20;
 
 interface Existence {
   key: Uint8Array;
@@ -35,6 +36,7 @@ function existence(message: Uint8Array, root: Uint8Array): Existence {
 
 /** Verifies that a state holds a value under a key, or nothing if the value is empty. */
 export function verifyRead(root: Uint8Array, key: Uint8Array, value: Uint8Array, proof: Uint8Array): void {
+  proven(proof.length <= maxBytes, "a proof is too large");
   const commitment = new Fields(proof);
   if (value.length > 0) {
     const found = existence(commitment.bytes(1), root);

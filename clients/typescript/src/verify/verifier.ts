@@ -4,7 +4,7 @@ import { concat, decode, equal, hash, hex, tag } from "../format/bytes.js";
 import { type Charter, decodeCharter, type Genesis, powerOf, type Validator } from "../format/genesis.js";
 import { type Claim, decodeOutputs, encodeLapse, hasOutputs, nodePart, type Outcome, type Output, type Place, resultsRoot } from "../format/results.js";
 import { expiryOf } from "../format/transaction.js";
-import { type Certificate, verifyCertificate } from "./certificate.js";
+import { type Certificate, validatorsHash, verifyCertificate } from "./certificate.js";
 
 /** How a transaction ended, verified from the genesis. */
 export interface Receipt extends Place {
@@ -30,17 +30,22 @@ export function verifyReceipt(claim: Claim, outputs: Uint8Array, id: string, cer
 }
 
 const sameValidators = ({ validators: a }: Charter, { validators: b }: Charter) =>
-  a.length === b.length && a.every((v, slot) => v.power === b[slot].power && equal(v.consensusKey, b[slot].consensusKey));
+  a.length === b.length && a.every((v, slot) =>
+    v.power === b[slot].power && v.api === b[slot].api && equal(v.consensusKey, b[slot].consensusKey) && equal(v.nodeKey, b[slot].nodeKey));
+
+const sameVoters = (a: Charter, b: Charter) => equal(validatorsHash(a), validatorsHash(b));
 
 /** All that has been proven from a genesis: its charters, and recent certificates. It needs no network. */
 export class Verifier {
   /** The genesis, and then each charter. */
   readonly charters: Charter[];
-  /** The highest height that has been verified. No lie can raise it. */
+  /** The highest height that has been verified. It falls only if a link shows that its signers had no say there. */
   height = 0;
+  /** For each charter, the highest height that was verified by it. Its validators may have returned in a later one. */
+  readonly #highest = new Map<Charter, number>();
   /** The height up to which it is proven to have every charter. */
   chartersKnown = 0;
-  readonly #certificates = new Map<number, Certificate>();
+  readonly #certificates = new Map<number, { certificate: Certificate; digest: Uint8Array }>();
   /** The links of the last charters, which the shelf lacks. */
   #unsaved: Uint8Array[] = [];
 
@@ -53,7 +58,13 @@ export class Verifier {
       // The first that is missing or false ends them.
     }
     this.#unsaved = [];
-    if (this.newest !== genesis) this.height = this.newest.start;
+    if (this.newest !== genesis) this.#reach(this.newest.start);
+  }
+
+  #reach(height: number): void {
+    const charter = this.charterAt(height);
+    this.#highest.set(charter, Math.max(height, this.#highest.get(charter) ?? 0));
+    this.height = Math.max(this.height, height);
   }
 
   #nameOf(index: number): string {
@@ -88,34 +99,49 @@ export class Verifier {
   /** The certificate of a height. The bytes are not looked at if it has one already. */
   certificate(height: number, bytes: Uint8Array): Certificate {
     const known = this.#certificates.get(height);
-    if (known) return known;
+    // One that past validators may have forged must not shut out the true one.
+    if (known && (bytes.length === 0 || !this.isDated(known.certificate) || equal(hash(bytes), known.digest))) return known.certificate;
     const certificate = verifyCertificate(bytes, this.genesis.hash, (h) => this.charterAt(h));
     proven(certificate.height === height, "the certificate is of another height");
-    this.#certificates.set(height, certificate);
+    this.#certificates.set(height, { certificate, digest: hash(bytes) });
     if (this.#certificates.size > keptCertificates) this.#certificates.delete(this.#certificates.keys().next().value ?? 0);
-    this.height = Math.max(this.height, height);
+    this.#reach(height);
     this.#save();
     return certificate;
   }
 
   /** Takes the link with an index, which counts from 0. It may have that one already, but must have all before it. */
-  addLink(index: number, link: Uint8Array): void {
+  addLink(index: number, sent: Uint8Array): void {
+    const link = Uint8Array.from(sent); // A view would keep the whole reply in memory.
     const [encoded, head, bytes] = decode(link, (r) => [r.bytes(), r.raw(32), r.raw(r.left)]);
     const known = this.charters.at(index + 1);
     if (known) return proven(equal(known.hash, hash(bytes)), "the link is of another charter than the one proven before");
-    const [charter, before] = [decodeCharter(bytes), this.newest];
-    proven(equal(charter.previous, before.hash), "the link does not follow the charter before");
+    const before = this.newest;
     const { height, node } = verifyCertificate(encoded, this.genesis.hash, () => before);
+    proven(equal(node.state, hash(tag("N"), head, hash(bytes))), "the link's height did not announce its charter");
+    const charter = decodeCharter(bytes); // only now, since a false one could fill the memory
+    proven(equal(charter.previous, before.hash), "the link does not follow the charter before");
     proven(before.start <= height && height < charter.start, "the link is of a height at which its signers had no say");
-    proven(equal(node.state, hash(tag("N"), head, charter.hash)), "the link's height did not announce its charter");
     charter.validators.forEach((v, slot) => (v.api ||= this.genesis.validators[slot]?.api ?? ""));
     this.charters.push(charter);
     this.#unsaved.push(link);
 
-    // Whatever the old validators signed from here on has lost its worth.
-    for (const h of this.#certificates.keys()) if (h >= charter.start) this.#certificates.delete(h);
-    this.height = Math.max(height, Math.min(this.height, charter.start - 1));
+    if (!sameVoters(before, charter)) {
+      // Whatever the old validators signed from here on has lost its worth.
+      for (const h of this.#certificates.keys()) if (h >= charter.start) this.#certificates.delete(h);
+      this.height = Math.min(this.height, charter.start - 1);
+      for (const [by, h] of this.#highest) if (h > this.height && sameVoters(by, this.charterAt(h))) this.height = h;
+    }
+    this.#reach(height);
     this.chartersKnown = height;
+  }
+
+  /** Whether a certificate's signers have so little power today that none of them need be honest. */
+  isDated({ height, signers }: Certificate): boolean {
+    const [then, now] = [this.charterAt(height), this.charterAt(this.height)];
+    if (then === now) return false;
+    const keys = new Set(then.validators.filter((v) => signers.includes(v.name)).map((v) => hex(v.consensusKey)));
+    return !this.includesHonest(now.validators.filter((v) => keys.has(hex(v.consensusKey))));
   }
 
   /** Verifies that as of a certificate there were just so many links. */

@@ -2,13 +2,17 @@ import { BinaryReader, WireType } from "@bufbuild/protobuf/wire";
 import { Malformed, wellFormed } from "../errors.js";
 import { empty } from "../format/bytes.js";
 
-/** The fields of a protobuf message, as they were sent. CometBFT hashes and signs those bytes, so nothing is encoded again. */
+/** More than the deepest proof has in one message. Each takes far more memory than its two bytes. */
+const mostFields = 512;
+
+/** The fields of a protobuf message, as they were sent. */
 export class Fields {
   readonly #fields = new Map<number, (bigint | Uint8Array)[]>();
 
   constructor(message: Uint8Array) {
     try {
-      for (const r = new BinaryReader(message); r.pos < r.len; ) {
+      for (let r = new BinaryReader(message), count = 0; r.pos < r.len; count++) {
+        wellFormed(count < mostFields, "too many fields");
         const [number, type] = r.tag();
         wellFormed(type === WireType.Varint || type === WireType.LengthDelimited, "a field of an unexpected type");
         if (!this.#fields.has(number)) this.#fields.set(number, []);

@@ -1,0 +1,210 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
+	ts "tidewater.example/megablock/internal/base/typescripttest"
+	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
+)
+
+// A dynasty is a network whose validators keep their keys, and change their powers. Its founder begins with 7 of 10.
+type dynasty struct {
+	*genesis.Book
+	links [][]byte
+}
+
+func newDynasty() *dynasty {
+	validators := certificatetest.Validators(7, 1, 1, 1)
+	return &dynasty{Book: genesis.NewBook(&genesis.Genesis{
+		Network: "test", Time: time.UnixMilli(1), Window: 100, BlockInterval: genesis.Duration{Duration: time.Hour}, Validators: validators,
+	})}
+}
+
+func (d *dynasty) amend(start format.Height, powers ...int64) []byte {
+	c := d.Genesis().Charter()
+	c.Format, c.Previous, c.Start = genesis.Format, d.HashOf(d.Newest()), start
+	for slot, power := range powers {
+		c.Roster[slot].Power = power
+	}
+	must.Do(d.Add(c))
+	d.links = append(d.links, format.Link{Certificate: d.certify(d.manifest(start-genesis.Notice, nil)), Charter: c.Encode()}.Encode())
+	return d.links[len(d.links)-1]
+}
+
+func (d *dynasty) manifest(height format.Height, results format.Results) *format.Manifest {
+	m := &format.Manifest{Height: height, Apps: make([]format.SubBlock, 1), Node: format.SubBlock{Root: format.NodeRoot(format.Hash{}, d.Newest().Hash()), Results: results.Root()}}
+	m.Root = m.CombinedRoot()
+	return m
+}
+
+func (d *dynasty) certify(m *format.Manifest, signers ...int) []byte {
+	return certificatetest.SignFor(d.Era(m.Height).Roster, certificatetest.Key, d.Genesis(), m, 1, signers...)
+}
+
+func (d *dynasty) at(height format.Height) []any {
+	return []any{height, d.certify(d.manifest(height, nil))}
+}
+
+// wantHeights shows both verifiers some links and certificates. It wants their heights after each, and 0 for a refusal.
+func (d *dynasty) wantHeights(t *testing.T, want []format.Height, steps ...any) {
+	v, got := NewVerifier(d.Genesis()), make([]format.Height, len(steps))
+	pattern := `^\[`
+	for i, step := range steps {
+		var err error
+		if link, ok := step.([]byte); ok {
+			err = v.Links(len(v.Charters()), link)
+		} else {
+			_, err = v.Certificate(step.([]any)[0].(format.Height), step.([]any)[1].([]byte))
+		}
+		if pattern += fmt.Sprint(want[i], `[,\]]`); err == nil {
+			got[i] = v.Height()
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("the heights are %v, want %v", got, want)
+	}
+	ts.Concludes(t, pattern, d.Genesis(), 0, ts.Question{"heights", steps})
+}
+
+func TestAPrecommitOfAFailedRoundIsNoQuorumByOutdatedPowers(t *testing.T) {
+	d := newDynasty()
+	link := d.amend(100, 2, 1, 1, 1)
+	undecided := []any{format.Height(300), d.certify(d.manifest(300, nil), 0)}
+	d.wantHeights(t, []format.Height{0}, undecided)
+	ts.Believes(t, false, d.Genesis(), ts.Question{"certificate", [][]byte{link}, undecided[0], undecided[1]})
+}
+
+func TestALateLinkLowersTheHeightOnlyIfItDisprovesTheCertificate(t *testing.T) {
+	t.Run("the same validators", func(t *testing.T) {
+		d := newDynasty()
+		link := d.amend(100)
+		d.wantHeights(t, []format.Height{300, 300, 300}, d.at(300), link, d.at(200))
+	})
+	t.Run("others", func(t *testing.T) {
+		d := newDynasty()
+		forged := d.at(1_000_000)
+		link := d.amend(100, 1)
+		d.wantHeights(t, []format.Height{1_000_000, 99, 0, 200}, forged, link, forged, d.at(200))
+
+		v := NewVerifier(d.Genesis())
+		must.Get(v.Certificate(1_000_000, forged[1].([]byte)))
+		underWay := v.hold(v.Height(), 1)
+		must.Do(v.Links(0, link))
+		if _, err := underWay.certificate(1_000_000, nil); !errors.Is(err, ErrUnverifiable) {
+			t.Errorf("a read that was under way gets %v", err)
+		}
+	})
+	t.Run("others, and then the same again", func(t *testing.T) {
+		d := newDynasty()
+		away, back := d.amend(100, 1), d.amend(200)
+		d.wantHeights(t, []format.Height{300, 99, 150, 300}, d.at(300), away, d.at(150), back)
+	})
+}
+
+// A chronicler is a node at height 500, which says that one transaction of height 5 has used reference 7.
+type chronicler struct {
+	apiv1connect.UnimplementedNodeServiceHandler
+	*dynasty
+	tx      *format.Tx
+	outcome format.Outcome
+	pruned  bool
+}
+
+func (c chronicler) results() format.Results {
+	return format.Results{{Ordered: 5, List: []format.Result{{ID: c.tx.ID, Outcome: c.outcome}}}}
+}
+
+func (c chronicler) GetLinks(_ context.Context, r *connect.Request[apiv1.GetLinksRequest]) (*connect.Response[apiv1.GetLinksResponse], error) {
+	hash := c.Newest().Hash()
+	return connect.NewResponse(&apiv1.GetLinksResponse{
+		Links: c.links[r.Msg.GetFirst():], Height: 500, Certificate: c.certify(c.manifest(500, nil)), NodeHashes: append(make([]byte, len(hash)), hash[:]...),
+	}), nil
+}
+
+func (c chronicler) GetRoots(_ context.Context, r *connect.Request[apiv1.GetRootsRequest]) (*connect.Response[apiv1.GetRootsResponse], error) {
+	m := c.manifest(500, nil)
+	if r.Msg.GetHeight() == 5 {
+		if m = c.manifest(5, c.results()); c.pruned {
+			return nil, connect.NewError(connect.CodeOutOfRange, errors.New("pruned"))
+		}
+	}
+	return connect.NewResponse(&apiv1.GetRootsResponse{Height: uint64(m.Height), CombinedRoot: m.Root.String(), Certificate: &apiv1.Certificate{Encoding: c.certify(m)}}), nil
+}
+
+func (c chronicler) GetHistory(context.Context, *connect.Request[apiv1.GetHistoryRequest]) (*connect.Response[apiv1.GetHistoryResponse], error) {
+	receipt := &apiv1.Receipt{Height: 5, Proof: c.results().Receipt(5, format.NodePart, 0, 0).Append(nil)}
+	return connect.NewResponse(&apiv1.GetHistoryResponse{
+		Height: 500, Next: "1", Done: true, Entries: []*apiv1.HistoryEntry{{Transaction: c.tx.Bytes, Receipt: receipt}},
+		Certificates: []*apiv1.Certificate{{Height: 5, Encoding: c.certify(c.manifest(5, c.results()), 0)}},
+	}), nil
+}
+
+func (c chronicler) serve(t *testing.T) string {
+	_, handler := apiv1connect.NewNodeServiceHandler(c)
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
+	return server.URL
+}
+
+func TestAPastQuorumCannotForgeTheFateOfAReference(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	d, alice, forger := newDynasty(), newKey(0), newKey(1)
+	d.amend(100, 1)
+	holder := format.AddressOf(alice)
+	sign := func(key ed25519.PrivateKey, asParty bool) *format.Tx {
+		draft := format.Draft{Genesis: d.Genesis().Hash(), Expiry: 15, Legs: []format.Leg{{App: "a"}}, Sections: format.Sections{Reference: 7}}
+		if asParty {
+			draft.Parties, draft.Actors = []format.Party{{Account: holder, Policy: format.OneKey(format.AddressOf(key))}}, []uint8{0}
+			draft.Seals = []format.Seal{draft.Seal(0, format.AddressOf(key), key)}
+		}
+		return must.Get(draft.Sign(key))
+	}
+	own, byNewKey := sign(alice, false), sign(newKey(2), true)
+	unsigned := must.Get(format.ParseTx(append(slices.Clone(own.Signed()), byNewKey.Signature()...)))
+	for name, c := range map[string]struct {
+		real, forged *format.Tx
+		pruned       bool
+	}{
+		"without her signature":         {own, unsigned, true},
+		"by a key that is not her lock": {own, sign(forger, true), true},
+		"with bytes that she did sign":  {byNewKey, own, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := *d.Genesis()
+			g.Validators = slices.Clone(g.Validators)
+			for i := range g.Validators {
+				node := chronicler{dynasty: d, tx: c.real, pruned: c.pruned}
+				if i == 0 {
+					node = chronicler{dynasty: d, tx: c.forged, outcome: format.Outcome{Status: format.Rejected, Code: "funds"}}
+				}
+				g.Validators[i].API = node.serve(t)
+			}
+			client := must.Get(New(Config{Genesis: &g, Retry: Retry{After: time.Hour, Tries: 2}}))
+			defer client.Close()
+			must.Get(client.Terms(t.Context(), ReadOptions{}))
+			q := HistoryQuery{Subject: format.Subject{Account: holder, Reference: 7}, NewestFirst: true}
+			if page, err := client.History(t.Context(), q, ReadOptions{Route: Route{Entry: []int{0}}}); err != nil || page.Entries[0].Outcome.Status != format.Applied {
+				t.Errorf("got %+v, %v", page, err)
+			}
+			ts.Concludes(t, `^"applied"$`, &g, 0, ts.Question{"reference", holder[:], 7})
+		})
+	}
+}
