@@ -10,6 +10,7 @@ import (
 type objections struct {
 	router *router
 	pruned *Error // the latest that says so
+	prunes int    // how many do
 	others []objection
 }
 
@@ -22,6 +23,7 @@ type objection struct {
 func (o *objections) add(endpoint int, refusal *Error) bool {
 	if refusal.Code == apiv1.ErrorCode_ERROR_CODE_PRUNED {
 		o.pruned = refusal
+		o.prunes++
 		return false
 	}
 	o.others = append(o.others, objection{refusal, endpoint})
@@ -58,7 +60,11 @@ func (o *objections) verdict() error {
 		}
 	}
 	if o.pruned != nil {
-		return o.pruned
+		pruned := *o.pruned
+		if pruned.Unheard = len(o.router.everyone) - o.prunes; pruned.Unheard > 0 {
+			pruned.Message += fmt.Sprintf(" (%d of %d nodes have not answered, and may have it)", pruned.Unheard, len(o.router.everyone))
+		}
+		return &pruned
 	}
 	return fmt.Errorf("%w: the nodes refuse for different reasons; one says, and too few confirm: %s", ErrGaveUp, o.others[0].Error.Error())
 }

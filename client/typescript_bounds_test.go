@@ -34,7 +34,9 @@ func TestNoEvidenceCanFillTypeScriptsMemory(t *testing.T) {
 			r.Certificate = certificate.Join(slices.Concat(header, fields), manifest)
 		}), read},
 		"a proof": {lieOnce(func(r *apiv1.QueryResponse) { r.Reads[0].Proof = fields }), read},
-		"results": {lieOnce(func(r *apiv1.GetMegablockResponse) { r.Megablock.Parts[0].Results = slices.Concat(oneResult, emptyEvents) }), ts.Question{"bytesForMegablock"}},
+		"results": {lieOnce(func(r *apiv1.GetMegablockResponse) {
+			r.Megablock.Parts[0].Results = slices.Concat(oneResult, emptyEvents)
+		}), ts.Question{"bytesForMegablock"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 1)

@@ -20,6 +20,8 @@ const keptCertificates = 1024
 // precommitted. It is shared, and must not be changed.
 type Certificate struct {
 	Manifest *format.Manifest
+	// HeaderTime is when the height was proposed, in Unix milliseconds. The next manifest has it as its time.
+	HeaderTime int64
 	// Signers lists whose precommits it holds, by slot in the roster of its height.
 	Signers []int
 	// Bytes is the evidence: the manifest with its header and signatures.
@@ -105,7 +107,7 @@ func (v *Verifier) verify(height format.Height, evidence []byte) (*Certificate, 
 	if decided.Height != height {
 		return nil, unverifiable("the certificate is for height %d, not %d", decided.Height, height)
 	}
-	verified := &Certificate{Manifest: decided.Manifest, Signers: decided.Signers, Bytes: evidence}
+	verified := &Certificate{Manifest: decided.Manifest, HeaderTime: decided.Time, Signers: decided.Signers, Bytes: evidence}
 	// The height rises first: whoever finds the certificate may read at once.
 	if height > v.Height() {
 		if v.book.Reach(height); v.entered != nil {

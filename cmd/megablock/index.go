@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/cmd/megablock/internal/sqlindex"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/node/config"
 )
 
@@ -98,7 +100,7 @@ func (c *cli) index(ctx context.Context, f indexFlags) error {
 func beginIndex(ctx context.Context, s *session, db *sqlindex.Database, f indexFlags) (format.Height, error) {
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	progress, err := db.Progress(ctx)
+	progress, err := db.AwaitProgress(ctx)
 	fresh := errors.Is(err, sqlindex.ErrNoIndex)
 	switch {
 	case err != nil && !fresh:
@@ -106,7 +108,7 @@ func beginIndex(ctx context.Context, s *session, db *sqlindex.Database, f indexF
 	case !fresh && f.first != 0 && format.Height(f.first) != progress.First:
 		return 0, fmt.Errorf("this index began at height %d: leave out --first-height, or name another database", progress.First)
 	}
-	if err := s.diagnose(ctx); err != nil {
+	if err := s.awaitNodes(ctx); err != nil {
 		return 0, err
 	}
 	height, err := s.Sync(ctx)
@@ -118,8 +120,30 @@ func beginIndex(ctx context.Context, s *session, db *sqlindex.Database, f indexF
 	if first > height {
 		return 0, fmt.Errorf("--first-height: there is no height %d yet: the newest is %d", first, height)
 	}
-	if _, err := s.Megablock(ctx, false, client.ReadOptions{Height: first}); err != nil {
-		return 0, fmt.Errorf("height %d: %w: name an archive with --node, or choose a later --first-height", first, err)
+	for {
+		_, err := s.Megablock(ctx, false, client.ReadOptions{Height: first})
+		if err == nil {
+			return height, db.Create(ctx, first)
+		}
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Unheard == 0 || !wait.Sleep(ctx, startRetry) {
+			return 0, fmt.Errorf("height %d: %w: name an archive with --node, or choose a later --first-height", first, err)
+		}
 	}
-	return height, db.Create(ctx, first)
+}
+
+// startRetry is how often an indexer that starts looks for nodes that are down.
+const startRetry = 500 * time.Millisecond
+
+// awaitNodes is [session.diagnose], but that it waits until ctx ends for some node to answer.
+func (s *session) awaitNodes(ctx context.Context) error {
+	err := s.diagnose(ctx)
+	if err == nil {
+		return nil
+	}
+	for s.prober.probe(ctx).silence() != nil {
+		if !wait.Sleep(ctx, startRetry) {
+			return err
+		}
+	}
+	return s.diagnose(ctx)
 }

@@ -17,10 +17,14 @@ import (
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
+	"tidewater.example/megablock/apps/ledger"
 	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/cmd/megablock/internal/sqlindex"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/format/schema"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/node/config"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
 func (c *cli) schemaCommand() *cobra.Command {
@@ -92,7 +96,7 @@ func fieldsText(fields schema.Fields) string {
 	return b.String()
 }
 
-// schemaFile keeps the last schema that a command fetched, for completion alone.
+// schemaFile keeps the last schema that a command fetched: for completion, and for when the nodes no longer have the charter's.
 func schemaFile(home config.Home, application string) string {
 	return filepath.Join(string(home), "schemas", application+".json")
 }
@@ -100,20 +104,47 @@ func schemaFile(home config.Home, application string) string {
 func (s *session) fetchSchema(ctx context.Context, application string) (*client.Schema, error) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	found, err := s.Schema(ctx, application, client.ReadOptions{Setback: func(setback client.Setback) {
+	return s.Schema(ctx, application, client.ReadOptions{Setback: func(setback client.Setback) {
 		if connect.CodeOf(setback.Err) == connect.CodeUnimplemented {
 			giveUp(errors.New("a node runs a release that has no schemas"))
 		}
 	}})
-	if found == nil {
-		return nil, err
-	}
-	// A home that cannot be written, or a torn file, only completes less.
+}
+
+// Schema is [client.Client.Schema], and keeps the answer in the home. If a node lacks the charter's and the home has that, it asks no further.
+func (s *session) Schema(ctx context.Context, application string, o client.ReadOptions) (*client.Schema, error) {
 	path := schemaFile(s.home, application)
-	if kept, _ := os.ReadFile(path); !bytes.Equal(kept, found.JSON) && os.MkdirAll(filepath.Dir(path), 0o755) == nil {
-		_ = os.WriteFile(path, found.JSON, 0o644)
+	kept, _ := os.ReadFile(path) // A file that is missing or torn is not the charter's.
+	isKept := func(c *genesis.Charter) bool {
+		part := c.Part(application)
+		return part >= 0 && c.Tenant(format.Part(part)).Schema == format.Sum(kept)
 	}
-	return found, nil
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	var recalled *client.Schema
+	hear := o.Setback
+	o.Setback = func(setback client.Setback) {
+		if hear != nil {
+			hear(setback)
+		}
+		if refusal, ok := errors.AsType[*client.Error](setback.Err); !ok || refusal.Code != apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE || kept == nil {
+			return
+		}
+		if terms, err := s.Terms(ctx, client.ReadOptions{}); err == nil && isKept(terms.InForce) {
+			if parsed, err := schema.Parse(kept); err == nil {
+				recalled = &client.Schema{Schema: parsed, JSON: kept, Certificate: terms.Certificate}
+				stop()
+			}
+		}
+	}
+	found, err := s.Client.Schema(asking, application, o)
+	if recalled != nil {
+		return recalled, nil
+	}
+	if found != nil && !bytes.Equal(kept, found.JSON) && os.MkdirAll(filepath.Dir(path), 0o755) == nil {
+		_ = os.WriteFile(path, found.JSON, 0o644) // A home need not be writable.
+	}
+	return found, err
 }
 
 // explainFor bounds the wait for what only adds to an answer that is in hand.
@@ -136,27 +167,60 @@ func (v labelsView) writeText(w io.Writer) {
 	}
 }
 
-// catalog fetches the schemas of some applications at once. Values without one are shown bare.
+// A recentSchema is what came of fetching a schema, and the last height for which that will do.
+type recentSchema struct {
+	sync.Mutex
+	found   *client.Schema
+	through format.Height
+}
+
+// recentSchema returns an application's schema, or nil if it has none or that cannot be fetched in time.
+func (s *session) recentSchema(ctx context.Context, application string) *client.Schema {
+	if application == "" || isABCI(s.Network(), application) {
+		return nil
+	}
+	stored, _ := s.schemas.LoadOrStore(application, new(recentSchema))
+	r := stored.(*recentSchema)
+	r.Lock()
+	defer r.Unlock()
+	if height := s.Height(); r.through == 0 || height > r.through {
+		ctx, cancel := context.WithTimeout(ctx, explainFor)
+		defer cancel()
+		if r.found, _ = s.fetchSchema(ctx, application); r.found != nil && r.found.Certificate != nil {
+			r.through = sqlindex.SchemasHoldThrough(r.found.Certificate.Manifest.Height, s.Charters())
+		} else {
+			r.through = s.Height() + genesis.Notice
+		}
+	}
+	return r.found
+}
+
+// catalog fetches the schemas of some applications at once, and later those of issuers as it needs their decimals. Values without one are shown bare.
 func (s *session) catalog(ctx context.Context, applications ...string) catalog {
-	ctx, cancel := context.WithTimeout(ctx, explainFor)
-	defer cancel()
 	applications = slices.Compact(slices.Sorted(slices.Values(applications)))
 	found := make([]*client.Schema, len(applications))
 	var fetching sync.WaitGroup
 	for i, application := range applications {
-		if !isABCI(s.Network(), application) {
-			fetch, _ := s.schemas.LoadOrStore(application, sync.OnceValues(func() (*client.Schema, error) { return s.fetchSchema(ctx, application) }))
-			fetching.Go(func() { found[i], _ = fetch.(func() (*client.Schema, error))() })
-		}
+		fetching.Go(func() { found[i] = s.recentSchema(ctx, application) })
 	}
 	fetching.Wait()
-	schemas := map[string]*schema.Schema{}
-	c := catalog{Catalog: schema.Catalog{Genesis: s.Network(), Of: func(application string) *schema.Schema { return schemas[application] }}}
-	for i, application := range applications {
-		if found[i] == nil {
-			continue
+	unbound := schema.Catalog{Genesis: s.Network(), Of: func(application string) *schema.Schema {
+		if i := slices.Index(applications, application); i >= 0 && found[i] != nil {
+			return found[i].Schema
+		} else if i >= 0 {
+			return nil
 		}
-		if schemas[application] = found[i].Schema; found[i].Certificate == nil {
+		if application == ledger.App.Name {
+			return &schema.Schema{AssetDecimals: ledger.Decimals}
+		}
+		if issuer := s.recentSchema(ctx, application); issuer != nil && issuer.Certificate != nil {
+			return issuer.Schema
+		}
+		return nil
+	}}
+	c := catalog{Catalog: schema.Catalog{Genesis: unbound.Genesis, Of: unbound.Bind}}
+	for i, application := range applications {
+		if found[i] != nil && found[i].Certificate == nil {
 			c.Unproven = append(c.Unproven, application)
 		}
 	}

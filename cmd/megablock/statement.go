@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
 	"errors"
@@ -9,14 +10,18 @@ import (
 	"iter"
 	"math/big"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/megablock/apps/ledger"
+	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/cmd/megablock/internal/sqlindex"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/format/schema"
 	"tidewater.example/megablock/internal/base/printable"
 )
 
@@ -26,12 +31,15 @@ const maxStatementLines = 100_000
 type statementFlags struct {
 	database     databaseFlag
 	since, until day
+	assets       []string
 	csv          bool
+	timeout      time.Duration
 }
 
 func (c *cli) statementCommand() *cobra.Command {
 	var f statementFlags
-	cmd := c.asks(&cobra.Command{
+	var cmd *cobra.Command
+	cmd = c.asks(&cobra.Command{
 		Use:   "statement @ACCOUNT",
 		Short: "List an account's movements in the ledger, and reconcile them with its proven balances",
 		Long:  "It reads what 'megablock index' has written. A date alone is a whole day in UTC, so both of the days named are included.",
@@ -39,8 +47,9 @@ func (c *cli) statementCommand() *cobra.Command {
   megablock statement @alice --since 2027-01-01 --until 2027-01-31 --csv >january.csv`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, s *session, args []string) (view, error) {
+		f.timeout, _ = cmd.Flags().GetDuration("timeout") // which asks has added
 		v, err := c.statement(ctx, s, args[0], f)
-		if errors.Is(err, sqlindex.ErrNoIndex) || errors.Is(err, sqlindex.ErrStale) {
+		if errors.Is(err, sqlindex.ErrNoIndex) || errors.Is(err, sqlindex.ErrStale) || errors.Is(err, sqlindex.ErrBehind) {
 			err = fmt.Errorf("%w: run 'megablock index --once'", err)
 		}
 		return v, err
@@ -48,6 +57,8 @@ func (c *cli) statementCommand() *cobra.Command {
 	f.database.register(cmd)
 	cmd.Flags().Var(&f.since, "since", "begin with this date, such as 2027-01-01, or at this time")
 	cmd.Flags().Var(&f.until, "until", "end with this date, or before this time")
+	cmd.Flags().Lookup("timeout").Usage = "how long to wait for each answer of the nodes"
+	cmd.Flags().StringSliceVar(&f.assets, "asset", nil, "also prove the balances of these `assets`, which an index with a --first-height may not know of")
 	cmd.Flags().BoolVar(&f.csv, "csv", false, "print the movements as CSV")
 	return cmd
 }
@@ -95,31 +106,44 @@ func (c *cli) statement(ctx context.Context, s *session, name string, f statemen
 	if err != nil {
 		return nil, err
 	}
+	if i := slices.IndexFunc(f.assets, func(asset string) bool { return !format.ValidName(asset) }); i >= 0 {
+		return nil, fmt.Errorf("--asset: %q is not an asset's name", f.assets[i])
+	}
 	db, err := f.database.open(s, false)
 	if err != nil {
 		return nil, err
 	}
 	defer db.Close()
-	statement, err := db.Statement(ctx, s, s.genesis, account.Address(), period)
+	ctx, cancel := s.withoutTimeout(ctx) // which is for the nodes, and would cut a long statement short
+	defer cancel()
+	chain := timedChain{s, f.timeout}
+	statement, err := db.Statement(ctx, chain, s.genesis, account.Address(), period, f.assets...)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	statement.Reach(ctx, chain, s.floor)
+	units := units{}
+	for _, b := range statement.Balances {
+		units[b.Asset], err = chain.unitOf(ctx, b.Asset)
+		statement.Doubt(err)
 	}
 	if statement.Unreconciled != nil {
-		c.warn("the balances are worked back from proven ones, and nothing shows that no movement is missing: those before height %d cannot be read: %v",
-			statement.First, statement.Unreconciled)
-	}
-	if statement.Ended.Before(period.Until) {
-		c.warn("the index ends at %s, before that period does", statement.Ended.Format(time.RFC3339))
+		for reason := range strings.SplitSeq(statement.Unreconciled.Error(), "\n") {
+			c.warn("not reconciled: %s", reason)
+		}
 	}
 	if f.csv {
-		return nil, writeCSV(c.stdout, db.Lines(ctx, statement))
+		return nil, writeCSV(c.stdout, units, db.Lines(ctx, statement))
 	}
+	covered := statement.Covered()
 	v := statementView{
-		Account: account.Address(), Height: statement.Last, Verified: s.proof(statement.Certificate), Reconciled: statement.Unreconciled == nil,
+		Account: account.Address(), First: statement.First, Height: statement.Last, Since: statementTime(covered.Since), Until: statementTime(covered.Until),
+		Verified: s.proof(statement.Certificate), Reconciled: statement.Unreconciled == nil,
 		Balances: []balanceView{}, Movements: []movementView{}, accounts: s.accounts,
 	}
 	for _, b := range statement.Balances {
-		v.Balances = append(v.Balances, balanceView{b.Asset, decimal(b.Opening), decimal(b.Closing)})
+		u := units[b.Asset]
+		v.Balances = append(v.Balances, balanceView{u.name, u.text(b.Opening), u.text(b.Closing)})
 	}
 	for line, err := range db.Lines(ctx, statement) {
 		if err != nil {
@@ -128,16 +152,76 @@ func (c *cli) statement(ctx context.Context, s *session, name string, f statemen
 		if len(v.Movements) == maxStatementLines {
 			return nil, fmt.Errorf("the period has over %d movements: choose a shorter one, or --csv", maxStatementLines)
 		}
-		v.Movements = append(v.Movements, viewMovement(line))
+		v.Movements = append(v.Movements, units.viewMovement(line))
 	}
 	return v, nil
+}
+
+// withoutTimeout returns a context that ends as that of a question does, except by its deadline.
+func (s *session) withoutTimeout(question context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(s.lasting)
+	stop := context.AfterFunc(question, func() {
+		if errors.Is(question.Err(), context.Canceled) {
+			cancel(context.Cause(question))
+		}
+	})
+	return ctx, func() { stop(); cancel(nil) }
+}
+
+// A timedChain gives each of a statement's questions a timeout of its own.
+type timedChain struct {
+	*session
+	timeout time.Duration
+}
+
+func (c timedChain) Roots(ctx context.Context, o client.ReadOptions) (*client.Certificate, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	return c.session.Roots(ctx, o)
+}
+
+func (c timedChain) Query(ctx context.Context, q client.Query, o client.ReadOptions) (*client.Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	return c.session.Query(ctx, q, o)
+}
+
+// A unit is how a statement shows an asset.
+type unit struct {
+	name     string
+	decimals int
+}
+
+type units map[string]unit
+
+// unitOf returns the unit that an asset's issuer gives it. With an error it returns one that is not proven.
+func (c timedChain) unitOf(ctx context.Context, asset string) (unit, error) {
+	if slices.Contains(ledger.Assets(c.genesis), asset) {
+		return unit{asset, ledger.Decimals}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	issuer := cmp.Or(schema.Catalog{Genesis: c.Network()}.Issuer(asset), format.IssuerOf(asset))
+	switch found, err := c.fetchSchema(ctx, issuer); {
+	case err != nil:
+		return unit{name: "units of " + asset}, fmt.Errorf("%s is in its smallest unit, since the schema of %s cannot be fetched: %w", asset, issuer, err)
+	case found == nil:
+		return unit{name: asset}, nil
+	case found.Certificate == nil:
+		return unit{asset, found.AssetDecimals}, fmt.Errorf("the decimals of %s are one node's word: no charter in force has them", asset)
+	default:
+		return unit{asset, found.AssetDecimals}, nil
+	}
 }
 
 type statementView struct {
 	Account    format.Address `json:"account"`
 	Balances   []balanceView  `json:"balances"`
 	Movements  []movementView `json:"movements"`
+	First      format.Height  `json:"first_height"`
 	Height     format.Height  `json:"height"` // at which the balances were proven
+	Since      string         `json:"since"`  // the period, as far as the index has it
+	Until      string         `json:"until"`
 	Verified   *proofView     `json:"verified"`
 	Reconciled bool           `json:"reconciled"`
 	accounts   accounts
@@ -163,17 +247,19 @@ type movementView struct {
 	Memo         string        `json:"memo,omitempty"`
 }
 
-func viewMovement(l sqlindex.Line) movementView {
+func (u units) viewMovement(l sqlindex.Line) movementView {
 	return movementView{
-		l.Time.Format("2006-01-02T15:04:05.000Z"), l.Height, l.Transaction, l.Leg, l.Method, l.Counterparty,
-		l.Asset, decimal(l.Amount), decimal(l.Balance), l.Reference, l.Memo,
+		statementTime(l.Time), l.Height, l.Transaction, l.Leg, l.Method, l.Counterparty,
+		u[l.Asset].name, u[l.Asset].text(l.Amount), u[l.Asset].text(l.Balance), l.Reference, l.Memo,
 	}
 }
 
-// decimal returns an amount of the ledger in whole units, exactly.
-func decimal(amount *big.Int) string {
-	unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(ledger.Decimals), nil)
-	return new(big.Rat).SetFrac(amount, unit).FloatString(ledger.Decimals)
+func statementTime(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }
+
+// text returns an amount in whole units, exactly.
+func (u unit) text(amount *big.Int) string {
+	whole := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(u.decimals)), nil)
+	return new(big.Rat).SetFrac(amount, whole).FloatString(u.decimals)
 }
 
 func (v statementView) writeText(w io.Writer) {
@@ -191,17 +277,18 @@ func (v statementView) writeText(w io.Writer) {
 	for _, b := range v.Balances {
 		fmt.Fprintf(w, "%s\t%s\t%s\n", b.Asset, b.Opening, b.Closing)
 	}
-	fmt.Fprintf(w, "\nverified\tthe balances at height %d: %s\n", v.Height, v.Verified)
+	fmt.Fprintf(w, "\nperiod\t%s to %s\n", v.Since, v.Until)
+	fmt.Fprintf(w, "verified\tthe balances at height %d: %s\n", v.Height, v.Verified)
 }
 
-func writeCSV(w io.Writer, lines iter.Seq2[sqlindex.Line, error]) error {
+func writeCSV(w io.Writer, u units, lines iter.Seq2[sqlindex.Line, error]) error {
 	out := csv.NewWriter(w)
 	_ = out.Write([]string{"time", "height", "transaction", "leg", "method", "counterparty", "asset", "amount", "balance", "reference", "memo"}) // Error tells
 	for line, err := range lines {
 		if err != nil {
 			return err
 		}
-		m := viewMovement(line)
+		m := u.viewMovement(line)
 		if m.Counterparty != "" {
 			var address format.Address
 			if err := address.UnmarshalText([]byte(m.Counterparty)); err != nil {

@@ -1,6 +1,12 @@
 package main
 
-import "testing"
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+)
 
 func TestAMemoStaysTextInASpreadsheet(t *testing.T) {
 	for memo, want := range map[string]string{
@@ -13,4 +19,25 @@ func TestAMemoStaysTextInASpreadsheet(t *testing.T) {
 			t.Errorf("%q becomes %q, want %q", memo, got, want)
 		}
 	}
+}
+
+func TestAStatementOutlastsTheTimeoutButNotADiagnosis(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, silent := &session{lasting: t.Context()}, errors.New("no node answers")
+		for _, want := range []error{nil, silent} {
+			question, stop := context.WithTimeout(s.lasting, time.Second)
+			question, giveUp := context.WithCancelCause(question)
+			ctx, cancel := s.withoutTimeout(question)
+			if want != nil {
+				giveUp(want)
+			}
+			time.Sleep(time.Hour)
+			if got := context.Cause(ctx); !errors.Is(got, want) {
+				t.Errorf("it ends with %v, want %v", got, want)
+			}
+			cancel()
+			giveUp(nil)
+			stop()
+		}
+	})
 }

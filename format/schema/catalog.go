@@ -37,6 +37,40 @@ func (c Catalog) Coin(coin format.Coin) string {
 	return Field{}.number(format.Uint(coin.Amount), "units of "+coin.Asset)
 }
 
+// amountDecimals are what a field gives an amount of whichever asset another field names.
+const amountDecimals = 6
+
+// Bind returns an application's schema, or nil. It shows amounts of assets that other applications issue as [Catalog.Coin] does.
+func (c Catalog) Bind(application string) *Schema {
+	s := c.Of(application)
+	if s == nil {
+		return nil
+	}
+	bound := *s
+	bound.foreign = func(coin format.Coin) (string, bool) {
+		if issuer := c.Issuer(coin.Asset); issuer == "" || issuer == application {
+			return "", false
+		}
+		return c.Coin(coin), true
+	}
+	return &bound
+}
+
+// rescale gives the amounts of a record their issuers' decimals.
+func (s *Schema) rescale(r Record) Record {
+	for i, l := range r {
+		if s.foreign == nil || l.amount.Asset == "" {
+			continue
+		}
+		if text, is := s.foreign(l.amount); is && strings.HasPrefix(l.Text, "-") {
+			r[i].Text = "-" + text
+		} else if is {
+			r[i].Text = text
+		}
+	}
+	return r
+}
+
 // Purse is like [format.Purse.String], with each coin as [Catalog.Coin] gives it.
 func (c Catalog) Purse(p format.Purse) string {
 	var parts []string
@@ -62,5 +96,5 @@ func (s *Schema) Answer(question []byte, isQuery bool, value []byte) Record {
 	}
 	entry, _ := entries.Find(call.Method)
 	values, _ := format.ParseValues(value)
-	return entry.LabelValues(call.Args, values)
+	return s.rescale(entry.LabelValues(call.Args, values))
 }

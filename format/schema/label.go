@@ -16,7 +16,8 @@ type Labelled struct {
 	// Text is for people, such as "12.50 USD".
 	Text string `json:"text"`
 
-	unitOf string // the field that Text has its unit from
+	unitOf string      // the field that Text has its unit from
+	amount format.Coin // without its sign, if it may be of an asset with other decimals
 }
 
 // A Record is a list of labelled values.
@@ -48,6 +49,9 @@ func (fs Fields) label(values format.Values, arguments Record) (r Record) {
 		l := Labelled{Name: f.Name, Value: texts[f.Name], Text: texts[f.Name]}
 		if unit := texts[f.UnitOf]; unit != "" && len(unit) <= maxLabelBytes && (values[i].Kind == format.KindUint || f.Type == Integer) {
 			l.Text, l.unitOf = f.number(values[i], unit), f.UnitOf
+			if f.Decimals == amountDecimals {
+				l.amount = format.Coin{Asset: strings.Trim(unit, `"`), Amount: max(values[i].Uint, negative(values[i]))}
+			}
 		} else if f.Unit == UnitTime {
 			l.Text = date(values[i])
 		} else {
@@ -129,7 +133,7 @@ func (s *Schema) Explain(call []byte, output format.Output) (o Output) {
 				parsed[i], entry = format.Bytes(b), Entry{}
 			}
 		}
-		o.Returned = new(newItem("", parsed, entry.LabelValues(called.Args, parsed)))
+		o.Returned = new(newItem("", parsed, s.rescale(entry.LabelValues(called.Args, parsed))))
 	}
 	for _, b := range events {
 		event, err := format.ParseCall(b)
@@ -137,7 +141,7 @@ func (s *Schema) Explain(call []byte, output format.Output) (o Output) {
 			event = format.Call{Args: format.Values{format.Bytes(b)}}
 		}
 		entry, _ := s.Events.Find(event.Method)
-		o.Events = append(o.Events, newItem(event.Method, event.Args, entry.LabelArguments(event.Args)))
+		o.Events = append(o.Events, newItem(event.Method, event.Args, s.rescale(entry.LabelArguments(event.Args))))
 	}
 	return o
 }

@@ -33,8 +33,10 @@ type Schema struct {
 	Queries Entries `json:"queries,omitempty"`
 	Tables  Entries `json:"tables,omitempty"`
 	Events  Entries `json:"events,omitempty"`
-	// AssetDecimals are the decimals of the assets that the application issues, for showing a purse.
+	// AssetDecimals are the decimals of the assets that the application issues.
 	AssetDecimals int `json:"asset_decimals,omitempty"`
+
+	foreign func(format.Coin) (text string, is bool) // see [Catalog.Bind]
 }
 
 // Entries are sorted by name.

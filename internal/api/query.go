@@ -87,7 +87,7 @@ func (s *Server) Query(ctx context.Context, request *connect.Request[apiv1.Query
 	if readable && len(answer.Value) <= maxTextBytes {
 		if values, err := format.ParseValues(answer.Value); err == nil {
 			response.ValueText = values.String()
-			described := s.describeApplication(part).schema
+			described := s.labelling(part)
 			response.Fields = describeFields(described.Answer(slices.Concat(question.Key, question.Call), len(question.Key) == 0, answer.Value))
 		}
 	}

@@ -61,6 +61,12 @@ func (s *Server) schemaOf(application string) *schema.Schema {
 	return nil
 }
 
+// labelling returns an application's schema, or nil, bound to the decimals of each asset's issuer.
+func (s *Server) labelling(part format.Part) *schema.Schema {
+	network := s.history.Book().Network()
+	return schema.Catalog{Genesis: network, Of: s.schemaOf}.Bind(network.Applications[part].Name)
+}
+
 // GetSchema implements the service.
 func (s *Server) GetSchema(_ context.Context, request *connect.Request[apiv1.GetSchemaRequest]) (*connect.Response[apiv1.GetSchemaResponse], error) {
 	part, err := s.part(request.Msg.GetApplication())

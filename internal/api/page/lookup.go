@@ -243,7 +243,7 @@ func describeLegs(catalog schema.Catalog, legs []format.Leg, purses []format.Pur
 		described[i] = leg{Application: l.App, Call: readable(l.Call)}
 	}
 	for i, output := range outputs {
-		o := catalog.Of(legs[i].App).Explain(legs[i].Call, output)
+		o := catalog.Bind(legs[i].App).Explain(legs[i].Call, output)
 		if o.Returned != nil {
 			described[i].Returned = shorten(o.Returned.Text)
 		}

@@ -1,20 +1,30 @@
 package sqlindex
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/wait"
 )
+
+// databasePatience is when a database that does not answer is taken to have frozen, and its connection is dropped.
+const databasePatience = 30 * time.Second
 
 // A dialect is what differs between the two databases.
 type dialect interface {
 	// tableNames is a query for the tables that there are.
 	tableNames() string
 	create(t table) string
+	// check fails if the database cannot keep any text as it is.
+	check(ctx context.Context, db *sql.DB) error
+	// passes reports whether an error may be that of an outage.
+	passes(err error) bool
 	// insert adds rows within a transaction on conn.
 	insert(ctx context.Context, conn *sql.Conn, tx *sql.Tx, t table, rows [][]any) error
 }
@@ -44,7 +54,7 @@ func Open(place string, genesis format.Hash, create bool) (d *Database, err erro
 		d.db, err = openSQLite(place, create)
 	case scheme == "postgres" || scheme == "postgresql":
 		d.dialect = postgres{}
-		d.db, err = sql.Open("pgx", place)
+		d.db, err = openPostgres(place)
 	default:
 		err = fmt.Errorf("want a file's name or a postgres:// URL, not %s://", scheme)
 	}
@@ -56,6 +66,11 @@ func (d *Database) Close() error { return d.db.Close() }
 
 // Progress returns which heights the index has. It fails for that of another network or a later release.
 func (d *Database) Progress(ctx context.Context) (p Progress, err error) {
+	ctx, cancel := context.WithTimeout(ctx, databasePatience)
+	defer cancel()
+	if err := d.dialect.check(ctx, d.db); err != nil {
+		return p, err
+	}
 	var found int
 	if err := d.db.QueryRowContext(ctx, "SELECT count(*) FROM ("+d.dialect.tableNames()+") t WHERE name = 'progress'").Scan(&found); err != nil {
 		return p, err
@@ -67,11 +82,25 @@ func (d *Database) Progress(ctx context.Context) (p Progress, err error) {
 	case err != nil:
 		return p, fmt.Errorf("the table progress is not an index's: %w", err)
 	case genesis != d.genesis.String():
-		return p, fmt.Errorf("the database holds the index of another network, whose genesis is %.12s: name another database", genesis)
+		return p, fatal{fmt.Errorf("the database holds the index of another network, whose genesis is %.12s: name another database", genesis)}
 	case found != layout:
-		return p, fmt.Errorf("the index has layout %d, which a later release wrote: upgrade this program", found)
+		return p, fatal{fmt.Errorf("the index has layout %d, which a later release wrote: upgrade this program", found)}
 	}
 	return p, nil
+}
+
+// AwaitProgress is [Database.Progress], but that it waits out an outage until ctx ends.
+func (d *Database) AwaitProgress(ctx context.Context) (Progress, error) {
+	var before error
+	for {
+		p, err := d.Progress(ctx)
+		if _, ends := errors.AsType[fatal](err); err == nil || ends || errors.Is(err, ErrNoIndex) || !d.dialect.passes(err) {
+			return p, err
+		}
+		if before = cmp.Or(before, err); !wait.Sleep(ctx, retryAfter/4) {
+			return p, before
+		}
+	}
 }
 
 // Create makes an empty index that will begin at a height. It fails if any of its tables' names is taken.

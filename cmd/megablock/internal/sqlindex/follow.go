@@ -1,7 +1,9 @@
 package sqlindex
 
 import (
+	"cmp"
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"iter"
@@ -12,7 +14,6 @@ import (
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/format/schema"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/wait"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
@@ -29,6 +30,8 @@ const (
 // A Chain gives verified answers. See [client.Client].
 type Chain interface {
 	Megablocks(ctx context.Context, transactions bool, o client.ReadOptions) iter.Seq2[*client.Megablock, error]
+	Roots(ctx context.Context, o client.ReadOptions) (*client.Certificate, error)
+	Terms(ctx context.Context, o client.ReadOptions) (*client.Terms, error)
 	Schema(ctx context.Context, application string, o client.ReadOptions) (*client.Schema, error)
 	Query(ctx context.Context, q client.Query, o client.ReadOptions) (*client.Answer, error)
 	Charters() []*genesis.Charter
@@ -37,15 +40,42 @@ type Chain interface {
 // A fatal error is one that waiting does not mend.
 type fatal struct{ error }
 
+func (f fatal) Unwrap() error { return f.error }
+
+// errVoid means that the index has a height which the chain has replaced.
+var errVoid = errors.New("the network has voided heights that the index holds, or its tables have been changed: build a new index in another database")
+
+// refusalOf returns the refusal in an error, or a zero one.
+func refusalOf(err error) client.Error {
+	if refusal, ok := errors.AsType[*client.Error](err); ok {
+		return *refusal
+	}
+	return client.Error{}
+}
+
+// An indexer is one call of [Database.Follow].
+type indexer struct {
+	*Database
+	chain   Chain
+	schemas *schemaBook
+	until   format.Height
+	log     *slog.Logger
+	// patience is the time that a write has. No fixed one suits a megablock of any size, so it doubles each time that it runs out.
+	patience time.Duration
+	// sent is the highest height that it may have committed. One that seems to have failed can still do so.
+	sent format.Height
+}
+
 // Follow indexes every height after the progress, and outlasts outages of the nodes and of the database.
 // It returns nil once the index has the height until, unless that is zero.
 func (d *Database) Follow(ctx context.Context, chain Chain, until format.Height, log *slog.Logger) error {
+	x := indexer{Database: d, chain: chain, schemas: newSchemaBook(chain, log), until: until, log: log, patience: databasePatience}
 	for {
-		err := d.follow(ctx, chain, until, log)
-		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == apiv1.ErrorCode_ERROR_CODE_PRUNED {
+		err := x.follow(ctx)
+		if refusal := refusalOf(err); refusal.Code == apiv1.ErrorCode_ERROR_CODE_PRUNED && refusal.Unheard == 0 {
 			return fmt.Errorf("%w: name an archive with --node, or begin a new index at a later --first-height", err)
 		}
-		if _, ends := errors.AsType[fatal](err); ends || err == nil || errors.Is(err, errOvertaken) || ctx.Err() != nil {
+		if _, ends := errors.AsType[fatal](err); ends || err == nil || ctx.Err() != nil {
 			return err
 		}
 		log.Warn("indexing is held up", "error", err)
@@ -55,17 +85,26 @@ func (d *Database) Follow(ctx context.Context, chain Chain, until format.Height,
 	}
 }
 
-func (d *Database) follow(ctx context.Context, chain Chain, until format.Height, log *slog.Logger) error {
-	progress, err := d.Progress(ctx)
-	if err != nil || until != 0 && progress.Last >= until {
+func (x *indexer) follow(ctx context.Context) error {
+	progress, err := x.Progress(ctx)
+	if err != nil {
 		return err
+	}
+	var below *client.Certificate
+	if last := min(progress.Last, cmp.Or(x.until, progress.Last)); last >= progress.First {
+		if below, err = x.confirm(ctx, x.chain, last); err != nil {
+			return err
+		}
+	}
+	if x.until != 0 && progress.Last >= x.until {
+		return nil
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	ready := make(chan *batch, aheadHeights)
 	var unread error // is kept from the group, so that what was read before it is still written
 	group.Go(func() error {
 		defer close(ready)
-		unread = read(ctx, chain, progress.Last+1, until, ready)
+		unread = x.read(ctx, progress.Last+1, below, ready)
 		return nil
 	})
 	group.Go(func() error {
@@ -74,11 +113,11 @@ func (d *Database) follow(ctx context.Context, chain Chain, until format.Height,
 			for len(ready) > 0 && len(b.rows[transactions]) < batchTransactions {
 				b.extend(<-ready)
 			}
-			if err := d.write(ctx, b); err != nil {
+			if err := x.commit(ctx, b); err != nil {
 				return err
 			}
 			if time.Since(logged) >= logEvery {
-				log.Info("indexed", "height", b.last)
+				x.log.Info("indexed", "height", b.last)
 				logged = time.Now()
 			}
 		}
@@ -90,13 +129,60 @@ func (d *Database) follow(ctx context.Context, chain Chain, until format.Height,
 	return unread
 }
 
-func read(ctx context.Context, chain Chain, from, until format.Height, ready chan<- *batch) error {
-	book := schemaBook{chain: chain}
-	for block, err := range chain.Megablocks(ctx, true, client.ReadOptions{Height: from}) {
+// commit writes a batch, and tells another indexer from a database that has lost commits, as in a failover.
+func (x *indexer) commit(ctx context.Context, b *batch) error {
+	writing, cancel := context.WithTimeout(ctx, x.patience)
+	defer cancel()
+	err := x.write(writing, b)
+	if writing.Err() != nil {
+		x.patience *= 2
+	} else if err == nil {
+		x.patience = databasePatience
+	}
+	if !errors.Is(err, errOvertaken) {
+		x.sent = max(x.sent, b.last)
+		return err
+	}
+	progress, err := x.Progress(ctx)
+	if err != nil {
+		return err
+	} else if progress.Last > max(x.sent, b.first-1) {
+		return fatal{errOvertaken}
+	}
+	return fmt.Errorf("the database has come back with height %d, and not %d", progress.Last, b.first-1)
+}
+
+// confirm returns the certificate of a height of the index. It fails if the index has another megablock there.
+func (d *Database) confirm(ctx context.Context, chain Chain, height format.Height) (*client.Certificate, error) {
+	var (
+		root string
+		at   time.Time
+	)
+	reading, cancel := context.WithTimeout(ctx, databasePatience)
+	defer cancel()
+	err := d.db.QueryRowContext(reading, "SELECT root, time FROM megablocks WHERE height = $1", int64(height)).Scan(&root, timeScanner{&at})
+	if err != nil && !errors.Is(err, sql.ErrNoRows) {
+		return nil, err
+	}
+	c, err := chain.Roots(ctx, client.ReadOptions{Height: height})
+	if err == nil && (c.Manifest.Root.String() != root || c.Manifest.Time != at.UnixMilli()) {
+		err = fatal{fmt.Errorf("the index's height %d is not the chain's: %w", height, errVoid)}
+	}
+	return c, err
+}
+
+// read makes the rows of each height from one on, given the certificate below that if the index has its height.
+func (x *indexer) read(ctx context.Context, from format.Height, below *client.Certificate, ready chan<- *batch) error {
+	for block, err := range x.chain.Megablocks(ctx, true, client.ReadOptions{Height: from}) {
 		if err != nil {
 			return err
 		}
-		b, err := book.rowsOf(ctx, block)
+		// A manifest has the time of the header below it, which a height that replaces a void one cannot share.
+		if below != nil && block.Certificate.Manifest.Time != below.HeaderTime {
+			return fatal{fmt.Errorf("height %d does not follow the index's last: %w", block.Height, errVoid)}
+		}
+		below = block.Certificate
+		b, err := x.schemas.rowsOf(ctx, block)
 		if err != nil {
 			return err
 		}
@@ -105,40 +191,9 @@ func read(ctx context.Context, chain Chain, from, until format.Height, ready cha
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if block.Height == until {
+		if block.Height == x.until {
 			break
 		}
 	}
 	return nil
-}
-
-// A schemaBook keeps the schemas that the newest charter names. One that is only a node's word names nothing.
-type schemaBook struct {
-	chain    Chain
-	charters int
-	known    map[string]*schema.Schema
-}
-
-func (s *schemaBook) rowsOf(ctx context.Context, block *client.Megablock) (*batch, error) {
-	if charters := len(s.chain.Charters()); s.known == nil || charters != s.charters {
-		s.charters, s.known = charters, map[string]*schema.Schema{}
-	}
-	var unfetched error
-	b, err := rowsOf(block, func(application string) (*schema.Schema, error) {
-		if s.known[application] == nil {
-			var fetched *client.Schema
-			if fetched, unfetched = s.chain.Schema(ctx, application, client.ReadOptions{}); unfetched != nil {
-				return nil, unfetched
-			}
-			s.known[application] = new(schema.Schema)
-			if fetched != nil && fetched.Certificate != nil {
-				s.known[application] = fetched.Schema
-			}
-		}
-		return s.known[application], nil
-	})
-	if err != nil && unfetched == nil {
-		err = fatal{err}
-	}
-	return b, err
 }

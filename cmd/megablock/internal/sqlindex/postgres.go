@@ -3,15 +3,46 @@ package sqlindex
 import (
 	"context"
 	"database/sql"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
 )
 
 type postgres struct{}
 
+func openPostgres(url string) (*sql.DB, error) {
+	config, err := pgx.ParseConfig(url)
+	if err != nil {
+		return nil, err
+	}
+	config.RuntimeParams["client_encoding"] = "UTF8" // whatever the role's or the database's default is
+	return stdlib.OpenDB(*config), nil
+}
+
+// tableNames goes by the whole search path, as every other statement does.
 func (postgres) tableNames() string {
-	return "SELECT tablename AS name FROM pg_tables WHERE schemaname = current_schema()"
+	return "SELECT relname AS name FROM pg_class WHERE pg_table_is_visible(oid)"
+}
+
+// check lets SQL_ASCII pass, which converts nothing.
+func (postgres) check(ctx context.Context, db *sql.DB) error {
+	var encoding string
+	err := db.QueryRowContext(ctx, "SHOW server_encoding").Scan(&encoding)
+	if err == nil && encoding != "UTF8" && encoding != "SQL_ASCII" {
+		return fatal{fmt.Errorf("the database's encoding is %s, which cannot hold every memo: name one that was made with ENCODING 'UTF8'", encoding)}
+	}
+	return err
+}
+
+// passes takes these classes of the server's own errors for an outage: of the connection, of resources, and of a start or shutdown.
+func (postgres) passes(err error) bool {
+	said, ok := errors.AsType[*pgconn.PgError](err)
+	return !ok || slices.ContainsFunc([]string{"08", "53", "57"}, func(class string) bool { return strings.HasPrefix(said.Code, class) })
 }
 
 func (postgres) create(t table) string {

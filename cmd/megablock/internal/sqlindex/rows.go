@@ -167,6 +167,8 @@ func objectOf(values format.Values, fields schema.Fields) string {
 		switch b = append(b, ':'); {
 		case v.Kind == format.KindUint:
 			b = strconv.AppendUint(b, v.Uint, 10)
+		case named && fields[i].Type == schema.Integer: // which is text if it is negative
+			b = append(b, v.Data...)
 		case v.Kind == format.KindAddress:
 			quote(v.Address().String())
 		case v.Kind == format.KindText && isText([]byte(v.Data)):

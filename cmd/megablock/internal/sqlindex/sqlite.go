@@ -50,6 +50,10 @@ func openSQLite(path string, create bool) (*sql.DB, error) {
 
 func (sqlite) tableNames() string { return "SELECT name FROM sqlite_schema" }
 
+func (sqlite) check(context.Context, *sql.DB) error { return nil }
+
+func (sqlite) passes(error) bool { return false }
+
 func (sqlite) create(t table) string {
 	return t.create(func(k kind) string { return k.sqlite }, "WITHOUT ROWID")
 }

@@ -34,8 +34,9 @@ type Movement struct {
 	Asset        string
 	Amount       *big.Int
 	Counterparty string // hexadecimal, or empty
-	Reference    string
-	Memo         string
+	// Reference is that of the account that the leg acted for: the counterparty of a credit that has one, or else the statement's own.
+	Reference string
+	Memo      string
 }
 
 // A Balance is that of one asset, before and after a period.
@@ -52,36 +53,35 @@ type Statement struct {
 	Balances     []Balance
 	// Certificate proves the balances of the index's last height, from which the others follow by the movements.
 	Certificate *client.Certificate
-	// Unreconciled, unless nil, says why the movements could not also be added to the balances before the index's first height.
+	// Unreconciled, unless nil, says what the statement may lack, with a line for each reason.
 	Unreconciled error
 
 	account format.Address
 	period  Period
+	proven  map[string]uint64 // the balances of the last height
 }
 
 // ErrStale means that the index's last height cannot be read from the nodes.
 var ErrStale = errors.New("no balance can be proven at the index's last height")
 
-// Statement draws up an account's statement. It fails if the index's movements do not lead to the proven balances.
-func (d *Database) Statement(ctx context.Context, chain Chain, g *genesis.Genesis, account format.Address, period Period) (*Statement, error) {
-	progress, err := d.Progress(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if progress.Last < progress.First {
-		return nil, ErrNoIndex
-	}
-	s := &Statement{Progress: progress, account: account, period: period}
-	const ends = "SELECT a.time, b.time FROM megablocks a, megablocks b WHERE a.height = $1 AND b.height = $2"
-	if err := d.db.QueryRowContext(ctx, ends, int64(s.First), int64(s.Last)).Scan(timeScanner{&s.Began}, timeScanner{&s.Ended}); err != nil {
-		return nil, err
-	}
-	if s.First > 1 && !period.Since.IsZero() && !period.Since.After(s.Began) {
-		return nil, fmt.Errorf("the index begins at %s, and so lacks the start of that period", s.Began.Format(time.RFC3339Nano))
-	}
+// ErrBehind means that the index has not reached a period.
+var ErrBehind = errors.New("the index has not reached that period")
 
+// Statement draws up an account's statement. It fails if the index's movements do not lead to the proven balances.
+// It has the ledger's own assets, those that the account has moved in the index, and any others that are given.
+func (d *Database) Statement(ctx context.Context, chain Chain, g *genesis.Genesis, account format.Address, period Period, others ...string) (*Statement, error) {
+	s := &Statement{account: account, period: period}
+	if err := d.cover(ctx, s); err != nil {
+		return nil, err
+	}
+	var err error
+	if s.Certificate, err = d.confirm(ctx, chain, s.Last); errors.Is(err, errVoid) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%w, which is %d: %w", ErrStale, s.Last, err)
+	}
 	sums := map[string]*sums{}
-	for _, asset := range ledger.Assets(g) {
+	for _, asset := range append(ledger.Assets(g), others...) {
 		sumsOf(sums, asset)
 	}
 	for m, err := range d.movements(ctx, account, s.Last) {
@@ -90,28 +90,93 @@ func (d *Database) Statement(ctx context.Context, chain Chain, g *genesis.Genesi
 		}
 		sumsOf(sums, m.Asset).add(m, period)
 	}
-	assets := slices.Sorted(maps.Keys(sums))
-	var last, first map[string]uint64
-	if last, s.Certificate, err = proveBalances(ctx, chain, account, assets, s.Last); err != nil {
-		return nil, fmt.Errorf("%w, which is %d: %w", ErrStale, s.Last, err)
+	return s, s.reconcile(ctx, chain, g, sums)
+}
+
+// cover gives a statement the index's heights and times. It fails if those cannot give a balance at either end of the period.
+func (d *Database) cover(ctx context.Context, s *Statement) (err error) {
+	if s.Progress, err = d.Progress(ctx); err != nil {
+		return err
+	} else if s.Last < s.First {
+		return ErrNoIndex
 	}
+	const ends = "SELECT a.time, b.time FROM megablocks a, megablocks b WHERE a.height = $1 AND b.height = $2"
+	if err := d.db.QueryRowContext(ctx, ends, int64(s.First), int64(s.Last)).Scan(timeScanner{&s.Began}, timeScanner{&s.Ended}); err != nil {
+		return err
+	}
+	began, ended := s.Began.Format(time.RFC3339Nano), s.Ended.Format(time.RFC3339Nano)
+	switch p := s.period; {
+	case p.isBefore(s.Began):
+		return fmt.Errorf("the index begins at %s, after that period", began)
+	case s.First > 1 && !p.Since.IsZero() && !p.Since.After(s.Began):
+		return fmt.Errorf("the index begins at %s, and so lacks the start of that period", began)
+	case p.isAfter(s.Ended):
+		return fmt.Errorf("%w: it ends at %s", ErrBehind, ended)
+	case s.Ended.Before(p.Until):
+		s.Doubt(fmt.Errorf("the index ends at %s, before that period does, so the closing balances are of then", ended))
+	}
+	return nil
+}
+
+// Covered returns as much of the period as the index has.
+func (s *Statement) Covered() Period {
+	p := s.period
+	if p.Since.Before(s.Began) {
+		p.Since = s.Began
+	}
+	if !p.isBefore(s.Ended) {
+		p.Until = s.Ended
+	}
+	return p
+}
+
+// Doubt adds a reason to [Statement.Unreconciled], unless that is nil.
+func (s *Statement) Doubt(reason error) { s.Unreconciled = errors.Join(s.Unreconciled, reason) }
+
+// reconcile works the balances back from the proven ones, and compares them with those before the index.
+func (s *Statement) reconcile(ctx context.Context, chain Chain, g *genesis.Genesis, sums map[string]*sums) (err error) {
+	assets := slices.Sorted(maps.Keys(sums))
+	if s.proven, err = proveBalances(ctx, chain, s.account, assets, s.Last); err != nil {
+		return fmt.Errorf("%w, which is %d: %w", ErrStale, s.Last, err)
+	}
+	var (
+		first  map[string]uint64
+		unread error
+	)
 	if s.First == 1 {
-		first, s.Unreconciled = ledger.Opening(g, account)
+		first, unread = ledger.Opening(g, s.account)
 	} else {
-		first, _, s.Unreconciled = proveBalances(ctx, chain, account, assets, s.First-1)
+		first, unread = proveBalances(ctx, chain, s.account, assets, s.First-1)
+		// A state is ordered by the hashes of its keys, so no proof lists an account's holdings.
+		s.Doubt(fmt.Errorf("the index begins at height %d, so an asset of another application that the account has not moved since is left out, unless --asset names it", s.First))
+	}
+	if unread != nil {
+		s.Doubt(fmt.Errorf("the balances are worked back from proven ones, and nothing shows that no movement is missing: those before height %d cannot be read: %w", s.First, unread))
 	}
 	for _, asset := range assets {
-		t, b := sums[asset], Balance{Asset: asset, Opening: new(big.Int), Closing: new(big.Int).SetUint64(last[asset])}
+		t, b := sums[asset], Balance{Asset: asset, Opening: new(big.Int), Closing: new(big.Int).SetUint64(s.proven[asset])}
 		b.Opening.Sub(b.Closing.Sub(b.Closing, &t.after), &t.within)
-		if start := new(big.Int).Sub(b.Opening, &t.before); s.Unreconciled == nil && start.Cmp(new(big.Int).SetUint64(first[asset])) != 0 {
-			return nil, fmt.Errorf("the index's movements of %s do not lead from %d to the proven balance of %d at height %d: "+
-				"its tables have been changed, or this network's ledger is not this program's", asset, first[asset], last[asset], s.Last)
+		if start := new(big.Int).Sub(b.Opening, &t.before); unread == nil && start.Cmp(new(big.Int).SetUint64(first[asset])) != 0 {
+			return fmt.Errorf("the index's movements of %s do not lead from %d to the proven balance of %d at height %d: "+
+				"its tables have been changed, or this network's ledger is not this program's", asset, first[asset], s.proven[asset], s.Last)
 		}
 		if t.moved || b.Closing.Sign() != 0 {
 			s.Balances = append(s.Balances, b)
 		}
 	}
-	return s, nil
+	return nil
+}
+
+// Reach doubts a statement whose period has no end, unless its closing balances are still those of a later height.
+func (s *Statement) Reach(ctx context.Context, chain Chain, height format.Height) {
+	if !s.period.Until.IsZero() || height <= s.Last {
+		return
+	}
+	if later, err := proveBalances(ctx, chain, s.account, slices.Collect(maps.Keys(s.proven)), height); err != nil {
+		s.Doubt(fmt.Errorf("the index ends at height %d, and the balances of height %d cannot be read: %w", s.Last, height, err))
+	} else if !maps.Equal(later, s.proven) {
+		s.Doubt(fmt.Errorf("the index ends at height %d, and by height %d the balances had changed: run 'megablock index --once'", s.Last, height))
+	}
 }
 
 // sums add up an asset's movements, by how they lie to a period.
@@ -137,23 +202,23 @@ func (s *sums) add(m Movement, p Period) {
 	}
 }
 
-func proveBalances(ctx context.Context, chain Chain, account format.Address, assets []string, height format.Height) (map[string]uint64, *client.Certificate, error) {
-	var answer *client.Answer
+func proveBalances(ctx context.Context, chain Chain, account format.Address, assets []string, height format.Height) (map[string]uint64, error) {
 	balances, answers := map[string]uint64{}, map[string]*client.Answer{}
 	for _, asset := range assets {
 		key, read := ledger.BalanceKey(account, asset)
 		var err error
-		if answer = answers[string(key)]; answer == nil {
+		answer := answers[string(key)]
+		if answer == nil {
 			if answer, err = chain.Query(ctx, client.Query{Application: ledger.App.Name, Key: key}, client.ReadOptions{Height: height}); err != nil {
-				return nil, nil, err
+				return nil, err
 			}
 			answers[string(key)] = answer
 		}
 		if balances[asset], err = read(answer.Value); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
-	return balances, answer.Certificate, nil
+	return balances, nil
 }
 
 // A Line is a movement, with the balance of its asset after it.
@@ -188,7 +253,7 @@ func (d *Database) Lines(ctx context.Context, s *Statement) iter.Seq2[Line, erro
 func (d *Database) movements(ctx context.Context, account format.Address, last format.Height) iter.Seq2[Movement, error] {
 	const query = `
 		SELECT b.time, m.height, t.id, m.leg, l.method, m.asset, CAST(m.amount AS text),
-			coalesce(m.counterparty, ''), coalesce(CAST(t.reference AS text), ''), coalesce(t.memo, '')
+			coalesce(m.counterparty, ''), CASE WHEN t.reference_account = l.actor THEN CAST(t.reference AS text) ELSE '' END, coalesce(t.memo, '')
 		FROM movements m
 		JOIN megablocks b ON b.height = m.height
 		JOIN transactions t ON t.height = m.height AND t.position = m.position

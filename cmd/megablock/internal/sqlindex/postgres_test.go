@@ -1,0 +1,66 @@
+package sqlindex
+
+import (
+	"context"
+	"net"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/stdlib"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/pgtest"
+	"tidewater.example/megablock/internal/base/slowtest"
+)
+
+func TestPostgreSQLAsPeopleSetItUp(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	url := pgtest.Start(t).URL
+	d := create(t, url)
+	open := func(url string) *Database {
+		d := must.Get(Open(url, format.Hash{1}, true))
+		t.Cleanup(func() { d.Close() })
+		return d
+	}
+	t.Run("a schema of the user's name", func(t *testing.T) {
+		must.Get(d.db.Exec("CREATE SCHEMA test"))
+		if _, err := open(url).Progress(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("another encoding of the database", func(t *testing.T) {
+		must.Get(d.db.Exec("CREATE DATABASE latin ENCODING 'LATIN1' TEMPLATE template0"))
+		if _, err := open(strings.Replace(url, "/postgres?", "/latin?", 1)).AwaitProgress(t.Context()); err == nil || !strings.Contains(err.Error(), "LATIN1") {
+			t.Errorf("got %v", err)
+		}
+	})
+	t.Run("another encoding of the role", func(t *testing.T) {
+		must.Get(d.db.Exec("ALTER ROLE test SET client_encoding = 'LATIN1'"))
+		must.Do(open(url).write(t.Context(), batchOf(1, settled("Zürich", issue(1)))))
+		wantCell(t, d, "SELECT length(memo) FROM transactions", "6")
+	})
+	t.Run("a server that has yet to start", func(t *testing.T) {
+		var dials atomic.Int64
+		config := must.Get(pgx.ParseConfig(url))
+		config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if dials.Add(1) <= 2 {
+				return nil, syscall.ECONNREFUSED
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}
+		late := Database{stdlib.OpenDB(*config), postgres{}, d.genesis}
+		defer late.Close()
+		if _, err := late.AwaitProgress(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("no such database", func(t *testing.T) {
+		if _, err := open(strings.Replace(url, "/postgres?", "/typo?", 1)).AwaitProgress(t.Context()); err == nil || !strings.Contains(err.Error(), "typo") {
+			t.Errorf("got %v", err)
+		}
+	})
+}

@@ -1,0 +1,101 @@
+package sqlindex
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/apps/ledger"
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
+)
+
+func (balanceChain) Roots(_ context.Context, o client.ReadOptions) (*client.Certificate, error) {
+	return certificateOf(o.Height), nil
+}
+
+func day(n int) time.Time { return time.Unix(0, 0).AddDate(0, 0, n) }
+
+// quietIndex returns an index of the days from first to the ninth, in which nothing happened.
+func quietIndex(t *testing.T, first format.Height) *Database {
+	d := must.Get(Open(filepath.Join(t.TempDir(), "index.db"), format.Hash{1}, true))
+	t.Cleanup(func() { d.Close() })
+	must.Do(d.Create(t.Context(), first))
+	for height := first; height <= 9; height++ {
+		must.Do(d.write(t.Context(), batchOf(height)))
+	}
+	return d
+}
+
+func TestAStatementIsReconciledOnlyForAPeriodThatTheIndexHas(t *testing.T) {
+	for _, c := range []struct {
+		first          format.Height
+		period         Period
+		refusal, doubt string
+	}{
+		{1, Period{day(2), day(9)}, "<nil>", "<nil>"},
+		{1, Period{Since: day(9)}, "<nil>", "<nil>"},
+		{1, Period{Until: day(10)}, "<nil>", "before that period does"},
+		{1, Period{Since: day(10)}, "has not reached", ""},
+		{1, Period{Until: day(1)}, "after that period", ""},
+		{5, Period{Until: day(3)}, "after that period", ""},
+	} {
+		s, err := quietIndex(t, c.first).Statement(t.Context(), balanceChain{}, new(genesis.Genesis), payee, c.period)
+		if !strings.Contains(fmt.Sprint(err), c.refusal) || err == nil && !strings.Contains(fmt.Sprint(s.Unreconciled), c.doubt) {
+			t.Errorf("from height %d, %v gives %+v, %v", c.first, c.period, s, err)
+		}
+	}
+	for usd := range uint64(2) {
+		s := must.Get(quietIndex(t, 1).Statement(t.Context(), balanceChain{}, new(genesis.Genesis), payee, Period{}))
+		if s.Reach(t.Context(), balanceChain{usd: usd}, 20); (s.Unreconciled == nil) != (usd == 0) {
+			t.Errorf("after a payment of %d that the index lacks: %v", usd, s.Unreconciled)
+		}
+	}
+}
+
+// bondChain proves a holding of 500 bonds-A, at any height.
+type bondChain struct{ balanceChain }
+
+func (c bondChain) Query(ctx context.Context, q client.Query, o client.ReadOptions) (*client.Answer, error) {
+	if key, _ := ledger.BalanceKey(payee, "bonds-A"); string(key) == string(q.Key) {
+		return &client.Answer{Value: format.Values{format.Uint(500)}.Append(nil)}, nil
+	}
+	return c.balanceChain.Query(ctx, q, o)
+}
+
+func TestAStatementOfALateIndexSaysThatItMayLackAnAsset(t *testing.T) {
+	d := quietIndex(t, 5)
+	if s := must.Get(d.Statement(t.Context(), bondChain{}, new(genesis.Genesis), payee, Period{})); s.Unreconciled == nil {
+		t.Errorf("it is reconciled with the balances %v", s.Balances)
+	}
+	if s := must.Get(d.Statement(t.Context(), bondChain{}, new(genesis.Genesis), payee, Period{}, "bonds-A")); fmt.Sprint(s.Balances) != "[{bonds-A 500 500}]" {
+		t.Errorf("if the asset is named, the balances are %v", s.Balances)
+	}
+}
+
+func TestADebitHasOnlyItsOwnAccountsReference(t *testing.T) {
+	inBoth(t, func(t *testing.T, place string) {
+		key := format.AddressOf(issuerKey)
+		pay := func(to format.Address) format.Leg {
+			return client.Leg("ledger", "transfer", to.Value(), format.Text("USD"), format.Uint(1))
+		}
+		draft := format.Draft{Expiry: 9, Legs: []format.Leg{pay(payee), pay(key)}, Sections: format.Sections{
+			Reference: 7, Actors: []uint8{0, 1}, Parties: []format.Party{format.OneKey(key).Party(), {Account: payee, Policy: format.OneKey(key)}},
+		}}
+		draft.Seals = []format.Seal{draft.Seal(0, key, issuerKey), draft.Seal(1, key, issuerKey)}
+		d := create(t, place)
+		must.Do(d.write(t.Context(), batchOf(1, client.Settled{Tx: must.Get(draft.Sign(issuerKey))})))
+		var got string
+		for line, err := range d.Lines(t.Context(), must.Get(d.Statement(t.Context(), balanceChain{}, new(genesis.Genesis), payee, Period{}))) {
+			got += fmt.Sprintf("%v %q %v; ", line.Amount, line.Reference, err)
+		}
+		if want := `1 "7" <nil>; -1 "" <nil>; `; got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	})
+}

@@ -1,0 +1,11 @@
+# The network's timeout cut a long statement short
+
+Found by a model-run test at 5083a1bd (leads-9).
+
+A CSV of 1,600,000 movements ended in mid-line after 30 s.
+
+**Cause.** The SQL shared the deadline of the questions to the nodes.
+
+**Fix.** Each question has the timeout, and the SQL has none. It still reads the account's whole history twice.
+
+**Test.** `TestAStatementOutlastsTheTimeoutButNotADiagnosis`.

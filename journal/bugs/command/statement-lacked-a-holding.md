@@ -1,0 +1,12 @@
+# A reconciled statement left out a bond
+
+Found by a model-run test at 5083a1bd (books-2).
+
+The account had held it since before the index's `--first-height`.
+
+**Cause.** The assets came from the genesis and from the index's movements.
+
+**Fix.** Such a statement is not reconciled, says why, and proves any asset that `--asset` names. It cannot find them itself: a state is ordered by the hashes of its keys, so no range proves an account's holdings.
+A list of them in the ledger would take new rules, and would lack what is held already.
+
+**Test.** `TestAStatementOfALateIndexSaysThatItMayLackAnAsset`.

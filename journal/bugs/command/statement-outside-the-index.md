@@ -1,0 +1,12 @@
+# A statement gave another time's balance
+
+Found by a model-run test at 5083a1bd (books-1).
+
+For a period before the index it showed 1,000 USD where 100 was proven, and called that reconciled.
+
+**Cause.** Each end of the period was compared with only one end of the index.
+
+**Fix.** Such a period is refused. One that the index has only begun is not reconciled, nor is an open one if the balances have changed by a height that the home has seen. A statement prints the times that it covers.
+A warning whenever the home had seen any later height would have come with nearly every statement.
+
+**Test.** `TestAStatementIsReconciledOnlyForAPeriodThatTheIndexHas`.
