@@ -96,19 +96,47 @@ func TestThePageSendsOnDevAndVerifiesWhatItShows(t *testing.T) {
 		{bundle, "USD 5000000", "USD 9000000", "the proven call is “withdraw USD 5000000”"},
 		{account, "99995000000", "99999000000", "the proven value in ledger"},
 	} {
-		proxy := proxyTo(n.Nodes[0], func(r *http.Response) error {
-			if !strings.Contains(r.Header.Get("Content-Type"), "json") {
-				return nil
-			}
-			defer r.Body.Close()
-			body, err := io.ReadAll(r.Body)
-			r.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte(lie.said), []byte(lie.told))))
-			r.Header.Del("Content-Length")
-			return err
-		})
-		liar := httptest.NewServer(proxy)
-		t.Cleanup(liar.Close)
-		p.do(chromedp.Navigate(liar.URL + "/" + lie.view))
+		p.do(chromedp.Navigate(retell(t, n.Nodes[0], lie.said, lie.told) + "/" + lie.view))
 		p.see(".proof", "False:", lie.verdict)
+	}
+}
+
+// retell returns the URL of a proxy that replaces some words in a node's JSON.
+func retell(t *testing.T, node *Node, said, told string) string {
+	liar := httptest.NewServer(proxyTo(node, func(r *http.Response) error {
+		if !strings.Contains(r.Header.Get("Content-Type"), "json") {
+			return nil
+		}
+		defer r.Body.Close()
+		body, err := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte(said), []byte(told))))
+		r.Header.Del("Content-Length")
+		return err
+	}))
+	t.Cleanup(liar.Close)
+	return liar.URL
+}
+
+func TestThePageDrawsWhatItCallsVerifiedFromTheProof(t *testing.T) {
+	browser := findBrowser(t)
+	n := StartNetwork(t, 1)
+	n.AwaitCharter(HasEveryOperator)
+	viewOf := func(leg format.Leg) string {
+		receipt, err := n.Client.Submit(Patient(t), client.Transaction{Key: Alice, Legs: []format.Leg{leg}, Memo: []byte("invoice 17")})
+		Check(t, err)
+		return "/#/transaction/" + receipt.ID.String()
+	}
+	payment := viewOf(client.Leg("ledger", "transfer", Payee.Value(), format.Text("USD"), format.Uint(1_250_000)))
+	p := openTab(t, browser, "http://"+n.Nodes[0].API)
+	for _, c := range []struct{ view, truth, told string }{
+		{"/#/account/" + Payee.String(), "1.25 USD", "666.00 USD"},
+		{payment, "invoice 17", "invoice 18"},
+		{viewOf(client.Leg("ledger", "long", format.Text(strings.Repeat("a", 390)), format.Uint(1234567890))), "1234567890", ""},
+		{viewOf(client.Leg("ledger", "bell", format.Text("\a"))), `\u0007`, ""},
+		{viewOf(format.Leg{App: "ledger", Call: []byte("hello")}), "0x68656c6c6f", ""},
+	} {
+		p.do(chromedp.Navigate(retell(t, n.Nodes[0], c.truth, c.told) + c.view))
+		p.see(".proof", "Verified")
+		p.see("#detail .card", c.truth)
 	}
 }

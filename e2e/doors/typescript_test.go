@@ -65,6 +65,12 @@ func TestTypeScriptPassesTheGoldenVectors(t *testing.T) {
 	node(t, "", "vectors.test.js")
 }
 
+func TestTypeScriptSealsAndQueuesOnlyAsAsked(t *testing.T) {
+	TakeSlot(t)
+	needTypeScript(t)
+	node(t, "", "sending.test.js")
+}
+
 func TestTypeScriptKeepsAndEndsItsConnections(t *testing.T) {
 	TakeSlot(t)
 	needTypeScript(t)

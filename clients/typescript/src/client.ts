@@ -9,7 +9,7 @@ import type { SubBlock } from "./gen/megablock/api/v1/api_pb.js";
 import { Chain } from "./net/chain.js";
 import { type Fate, Fates } from "./net/fates.js";
 import type { Access, Endpoint, Node } from "./net/node.js";
-import { type Limits, NotYet, Router } from "./net/router.js";
+import { type Limits, NotYet, Router, sleep } from "./net/router.js";
 import { Sender } from "./net/sender.js";
 import { ReferenceTurns, SharedSigning } from "./queues.js";
 import type { Query, Row, Schema } from "./schema.js";
@@ -28,6 +28,7 @@ const megablockHedgeMs = 5000;
 /** Every page of a megablock but the last has this much, or a liar could drip it a part at a time. */
 const leastPageBytes = 64 << 20;
 const submitMs = 180_000;
+const mostSignings = 20;
 const mostKeys = 256;
 const mostKeyBytes = 16 << 10;
 /** A node waits this long for a history's next entry. */
@@ -135,17 +136,23 @@ export class Client {
   }
 
   /**
-   * Signs and sends a transaction, and returns its verified receipt, whatever the outcome. It signs anew only on proof that the
-   * last has lapsed. Call it many times at once for volume. After `Unsettled` the transaction may still settle; after any other error it will not.
+   * Signs and sends a transaction, and returns its verified receipt, whatever the outcome. It signs anew only on proof that the last can never run.
+   * Call it many times at once for volume. After `Unsettled` the transaction may still settle; after any other error it will not.
    */
-  submit(transaction: Transaction, { timeoutMs = submitMs, signal, onSigned }: SubmitOptions = {}): Promise<Receipt> {
+  async submit(transaction: Transaction, { timeoutMs = submitMs, signal, onSigned }: SubmitOptions = {}): Promise<Receipt> {
+    const deadline = performance.now() + timeoutMs;
+    const left = () => Math.max(0, Math.ceil(deadline - performance.now()));
+    const late = () => new Unanswered(`the transaction was not sent within ${timeoutMs} ms`);
     const settle = async () => {
-      for (const deadline = performance.now() + timeoutMs; ; ) {
-        const left = () => Math.max(0, Math.ceil(deadline - performance.now()));
+      for (let signings = 1; ; signings++) {
         const signed = await this.sign(transaction, { timeoutMs: left(), signal });
+        if (left() === 0) throw late();
         await onSigned?.(signed);
         try {
-          return await this.#sender.send(signed, left(), signal);
+          const receipt = await this.#sender.send(signed, left(), signal);
+          const pauseMs = signings * this.#chain.intervalMs;
+          if (["applied", "rejected"].includes(receipt.outcome.status) || signings >= mostSignings || left() <= pauseMs) return receipt;
+          if (!(await sleep(pauseMs, signal))) return receipt;
         } catch (error) {
           if (!(error instanceof Lapsed)) throw error;
           await this.sync({ timeoutMs: left(), signal });
@@ -154,7 +161,15 @@ export class Client {
     };
     const { reference, legs } = "proposal" in transaction ? transaction.proposal.body : transaction;
     const holder = "proposal" in transaction ? transaction.proposal.body.parties[0] : legs[0]?.party;
-    return reference ? this.#references.take((holder?.account ?? transaction.key.address).hex, settle) : settle();
+    if (!reference) return settle();
+    const waiting = new AbortController();
+    const [timer, stop] = [setTimeout(() => waiting.abort(late()), timeoutMs), () => waiting.abort(signal?.reason)];
+    signal?.addEventListener("abort", stop);
+    if (signal?.aborted) stop();
+    return this.#references.take((holder?.account ?? transaction.key.address).hex, waiting.signal, settle).finally(() => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", stop);
+    });
   }
 
   /** What has become of a transaction. Only a receipt and `lapsed` are proven. */
@@ -244,11 +259,14 @@ export class Client {
   /** An application's schema. It is verified if the charter holds its hash. */
   async schema(application: string, limits: Limits = {}): Promise<{ schema: Schema; verified: boolean }> {
     const part = await this.#part(application, limits);
+    await this.#refresh(limits);
+    const { height } = this;
+    await this.#learnCharters(limits, height);
+    const chartered = this.#verifier.charterAt(height + 1).applications.at(part)?.schema;
     return this.#ask(limits, readHedgeMs, async (node, signal) => {
       const { schema } = await node.api.getSchema({ application }, { signal });
-      const hashes = [this.charter, this.#verifier.newest].flatMap((charter) => charter.applications.at(part)?.schema ?? []);
-      proven(hashes.length === 0 || hashes.some((h) => equal(h, hash(utf8(schema)))), "the schema is not the charter's");
-      return { schema: JSON.parse(schema || "{}") as Schema, verified: hashes.length > 0 };
+      proven(!chartered || equal(chartered, hash(utf8(schema))), "the schema is not the charter's");
+      return { schema: JSON.parse(schema || "{}") as Schema, verified: Boolean(chartered) };
     });
   }
 

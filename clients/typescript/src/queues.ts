@@ -24,23 +24,36 @@ export class SharedSigning {
   }
 }
 
-/** An account remembers this many ranges of references. With more under way, a late one could become stale. */
+/** An account remembers this many ranges of references. If as many overtake one, that could become stale. */
 const ranges = 16;
 
-export class ReferenceTurns {
-  readonly #accounts = new Map<string, { running: number; waiting: (() => void)[] }>();
+/** An account's work, numbered as it came. All before the oldest has ended. */
+interface Line {
+  oldest: number;
+  next: number;
+  unended: Map<number, () => void>;
+}
 
-  async take<T>(account: string, work: () => Promise<T>): Promise<T> {
-    const turns = this.#accounts.get(account) ?? { running: 0, waiting: [] };
-    this.#accounts.set(account, turns);
-    if (turns.running < ranges) turns.running++;
-    else await new Promise<void>((go) => turns.waiting.push(go));
+export class ReferenceTurns {
+  readonly #accounts = new Map<string, Line>();
+
+  /** Does some work once the account's oldest that has not ended is fewer than 16 places before it, unless the signal comes first. */
+  async take<T>(account: string, signal: AbortSignal, work: () => Promise<T>): Promise<T> {
+    signal.throwIfAborted();
+    const line: Line = this.#accounts.get(account) ?? { oldest: 0, next: 0, unended: new Map() };
+    this.#accounts.set(account, line);
+    const place = line.next++;
     try {
+      await new Promise<void>((go, leave) => {
+        line.unended.set(place, go);
+        if (place < line.oldest + ranges) go();
+        else signal.addEventListener("abort", () => leave(signal.reason));
+      });
       return await work();
     } finally {
-      const next = turns.waiting.shift();
-      if (next) next();
-      else if (--turns.running === 0) this.#accounts.delete(account);
+      line.unended.delete(place);
+      while (line.oldest < line.next && !line.unended.has(line.oldest)) line.unended.get(line.oldest++ + ranges)?.();
+      if (line.unended.size === 0) this.#accounts.delete(account);
     }
   }
 }

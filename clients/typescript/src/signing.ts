@@ -42,7 +42,10 @@ export interface Terms {
   growth?: bigint;
 }
 
-/** What to sign and send. `key` is the sender, who pays the network. It and the cosigners seal for the legs' parties. */
+/**
+ * What to sign and send. `key` is the sender, who pays the network. It and the cosigners seal for the legs' parties.
+ * Somebody else may have written a proposal, so only the cosigners seal that.
+ */
 export type Transaction = { key: Signer; cosigners?: Signer[] } & (Terms | { proposal: Proposal });
 
 function bodyOf({ legs, memo, reference, growth }: Terms, genesis: Uint8Array, sender?: Address): Body {
@@ -95,7 +98,8 @@ export function bodyFor(t: Transaction, genesis: Uint8Array, expiry: bigint, sal
 
 export async function draft(t: Transaction, genesis: Uint8Array, expiry: bigint, salt = new Reader(randomBytes(8)).u64()): Promise<Draft> {
   const body = bodyFor(t, genesis, expiry, salt);
-  return { body, signed: encodeBody(body), seals: await seal(body, "proposal" in t ? t.proposal.signatures : [], [t.key, ...(t.cosigners ?? [])]) };
+  const { key, cosigners = [] } = t;
+  return { body, signed: encodeBody(body), seals: await ("proposal" in t ? seal(body, t.proposal.signatures, cosigners) : seal(body, [], [key, ...cosigners])) };
 }
 
 /** Signs up to 1,024 drafts of one sender with one signature. */

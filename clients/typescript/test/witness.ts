@@ -67,6 +67,18 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
   receipt: (id: string, timeoutMs?: number) => client().receipt(id, { timeoutMs }),
   megablock: (height: number) => client().megablock({ height }),
   send: (transaction: string, timeoutMs?: number) => client().send(bytes(transaction), { timeoutMs }),
+  submitBundle: async (application: string) =>
+    (await client().submit({ key: new Key(new Uint8Array(32)), legs: [leg(application, "a"), leg(application, "b")] })).outcome.status,
+  sendByHTTP1: async (transactions: string[]) => {
+    let [waiting, mostWaiting] = [0, 0];
+    const c = new Client({ genesis, endpoints: [{ url: genesis.validators[0].api, http1: true }], interceptors: [(next) => (request) => {
+      const waits = Number("wait" in request.message && request.message.wait);
+      mostWaiting = Math.max(mostWaiting, (waiting += waits));
+      return next(request).finally(() => (waiting -= waits));
+    }] });
+    const receipts = await Promise.all(transactions.map((transaction) => c.send(bytes(transaction))));
+    return { applied: receipts.filter(({ outcome }) => outcome.status === "applied").length, mostWaiting };
+  },
   schema: (application: string) => client().schema(application),
   history: (account: string, cursor: string) => client().history({ account: new Address(bytes(account)) }, { cursor }),
   reference: async (account: string, reference: number) => (await client().reference(new Address(bytes(account)), BigInt(reference), patient))?.receipt.outcome.status,

@@ -102,7 +102,7 @@ func TestSummariesFollowASlowApplication(t *testing.T) {
 	}
 	for i, s := range got.Megablocks {
 		verified := must.Get(certificate.NewVerifier(f.Genesis).Verify(must.Get(f.config.History.Certificate(s.Height)).Bytes))
-		want[i].Time, want[i].Signers, want[i].Proposer = verified.Time, verified.Signers, s.Proposer
+		want[i].Time, want[i].Signers, want[i].Proposer = verified.Manifest.Time, verified.Signers, s.Proposer
 		if !reflect.DeepEqual(*s, want[i]) {
 			t.Errorf("got  %+v\nwant %+v", *s, want[i])
 		}

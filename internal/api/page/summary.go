@@ -108,7 +108,7 @@ func (p *page) summarise(height format.Height) (*summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &summary{Height: height, Time: c.Time, Round: c.Round}
+	s := &summary{Height: height, Time: c.Manifest.Time, Round: c.Round}
 	if s.Proposer, s.Signers, err = p.verifier.Roll(c); err != nil {
 		return nil, err
 	}

@@ -9,12 +9,12 @@ export class Address {
     wellFormed(bytes.length === 32, "an address has 32 bytes");
   }
 
-  /** Takes `mb1…`, whose checksum catches slips, or 64 hexadecimal digits. Either may follow an `@`. */
+  /** Takes `mb1…` or `mbp1…`, whose checksum catches slips, or 64 hexadecimal digits. Either may follow an `@`. */
   static parse(text: string): Address {
     const bare = text.trim().replace(/^@/, "");
-    if (!/^mb1/i.test(bare)) return new Address(unhex(bare, 32));
+    if (!/^mbp?1/i.test(bare)) return new Address(unhex(bare, 32));
     const decoded = bech32m.decodeUnsafe(bare);
-    const bytes = decoded && decoded.prefix === "mb" && bech32m.fromWordsUnsafe(decoded.words);
+    const bytes = decoded && ["mb", "mbp"].includes(decoded.prefix) && bech32m.fromWordsUnsafe(decoded.words);
     wellFormed(bytes, `the address ${bare} fails its checksum`);
     return new Address(bytes);
   }

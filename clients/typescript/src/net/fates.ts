@@ -22,22 +22,25 @@ interface Inquiry {
 }
 
 export class Fates {
-  readonly #gathered: Inquiry[] = [];
+  readonly #gathered = new Map<Node | undefined, Inquiry[]>();
 
   constructor(private readonly chain: Chain) {}
 
-  ask(id: string): Promise<Fate> {
+  /** Asks all nodes, or only one. */
+  ask(id: string, only?: Node): Promise<Fate> {
     return new Promise((resolve) => {
-      if (this.#gathered.push({ id, resolve, said: new Map(), lapses: new Set() }) > 1) return;
+      const gathered = this.#gathered.get(only) ?? [];
+      this.#gathered.set(only, gathered);
+      if (gathered.push({ id, resolve, said: new Map(), lapses: new Set() }) > 1) return;
       setTimeout(() => {
-        while (this.#gathered.length > 0) void this.#askAll(this.#gathered.splice(0, mostIds));
+        while (gathered.length > 0) void this.#askAll(only ? [only] : this.chain.router.nodes, gathered.splice(0, mostIds));
       }, gatherMs);
     });
   }
 
-  async #askAll(inquiries: Inquiry[]): Promise<void> {
+  async #askAll(nodes: Node[], inquiries: Inquiry[]): Promise<void> {
     const { router } = this.chain;
-    await Promise.all(router.nodes.map((node) => this.#askOne(node, inquiries).catch((error: unknown) => router.blame(node, explain(error)))));
+    await Promise.all(nodes.map((node) => this.#askOne(node, inquiries).catch((error: unknown) => router.blame(node, explain(error)))));
     for (const { resolve, said } of inquiries) resolve(router.nodes.every((node) => said.get(node) === State.PRUNED) ? "pruned" : "undecided");
   }
 

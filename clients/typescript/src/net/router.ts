@@ -177,6 +177,17 @@ export class Router {
   }
 }
 
+/** Resolves with true after some time, or with false at the signal. */
+export const sleep = (ms: number, signal?: AbortSignal): Promise<boolean> => new Promise((resolve) => {
+  const wake = () => {
+    clearTimeout(timer);
+    signal?.removeEventListener("abort", wake);
+    resolve(!signal?.aborted);
+  };
+  const timer = setTimeout(wake, signal?.aborted ? 0 : ms);
+  signal?.addEventListener("abort", wake);
+});
+
 const anyOf = <T>(list: T[]): T => list[Math.floor(Math.random() * list.length)];
 
 function preferred(nodes: Node[]): Node[] {

@@ -1,19 +1,24 @@
 // Sends signed bytes until they have a receipt, or provably never will.
 import { Lapsed, Refused, Unsettled } from "../errors.js";
-import type { SignedTransaction } from "../format/transaction.js";
+import { expiryOf, type SignedTransaction } from "../format/transaction.js";
 import { Fate_State as State } from "../gen/megablock/api/v1/api_pb.js";
 import type { Receipt } from "../verify/verifier.js";
 import type { Chain } from "./chain.js";
 import type { Fates } from "./fates.js";
 import { explain, type Node } from "./node.js";
-import { NotYet } from "./router.js";
+import { NotYet, sleep } from "./router.js";
 import { SubmitStream } from "./stream.js";
 
 /** A node waits 30 s for a receipt. */
 const waitMs = 40_000;
+/** A browser has six connections to a node by HTTP/1.1. Calls that wait for a hung application must leave some for all else. */
+const mostWaiting = 3;
+const longestPollMs = 2000;
 
 export class Sender {
   readonly #streams = new Map<Node, SubmitStream>();
+  /** How many calls wait for a receipt at each node. */
+  readonly #waiting = new Map<Node, number>();
 
   constructor(private readonly chain: Chain, private readonly fates: Fates) {}
 
@@ -48,8 +53,22 @@ export class Sender {
       if (!stream || stream.ended) this.#streams.set(node, (stream = new SubmitStream(this.chain, node)));
       return stream.send(transaction, signal);
     }
-    const { fate, certificate } = await node.api.submit({ transaction: transaction.bytes, wait: true, proof: {} }, { signal, timeoutMs: waitMs });
-    return fate?.state === State.FINAL ? this.chain.receipt(node, transaction.id, fate.receipt, [certificate]) : undefined;
+    const count = (calls: number) => this.#waiting.set(node, (this.#waiting.get(node) ?? 0) + calls);
+    const wait = (this.#waiting.get(node) ?? 0) < mostWaiting;
+    count(Number(wait));
+    const { fate, certificate } = await node.api.submit({ transaction: transaction.bytes, wait, proof: {} }, { signal, timeoutMs: waitMs }).finally(() => count(-Number(wait)));
+    if (fate?.state === State.FINAL) return this.chain.receipt(node, transaction.id, fate.receipt, [certificate]);
+    return wait ? undefined : this.#poll(node, transaction.id, signal);
+  }
+
+  /** Asks a node for a receipt for as long as a call would have waited. All do so on the same beat, and so share a call. */
+  async #poll(node: Node, id: string, signal: AbortSignal): Promise<Receipt | undefined> {
+    const [beatMs, end] = [Math.min(this.chain.intervalMs, longestPollMs), performance.now() + waitMs];
+    while (performance.now() < end && (await sleep(beatMs - (performance.now() % beatMs), signal))) {
+      const fate = await this.fates.ask(id, node);
+      if (typeof fate !== "string") return fate;
+      if (this.chain.verifier.height >= expiryOf(id)) break; // Only all nodes together can tell whether it has lapsed.
+    }
   }
 
   close(): void {

@@ -25,7 +25,7 @@ export function startLookUps(of) {
 function fragmentFor(text) {
   if (/^[0-9a-f]{64}$/i.test(text)) return `#/transaction/${text.toLowerCase()}`;
   if (/^\d[\d,]*$/.test(text)) return `#/height/${text.replaceAll(',', '')}`;
-  if (/^(@|mb1\w{58}$)/i.test(text)) return `#/account/${encodeURIComponent(text.replace(/^@/, ''))}`;
+  if (/^(@|mbp?1\w{58}$)/i.test(text)) return `#/account/${encodeURIComponent(text.replace(/^@/, ''))}`;
   return text && `#/state/${encodeURIComponent(text)}`;
 }
 
@@ -113,20 +113,22 @@ async function transaction(id) {
     return card(heading, facts({ID: html('code', t.id)}), html('p', withoutReceipt[t.state](t)),
       t.state === 'unknown' && html('p', 'If that is an address, see the account ', accountLink(t.id), '.'));
   }
-  const charge = html('span', 'not known');
-  const showCharge = credit => credit === undefined || fill(charge, `${number(credit)} credit`);
-  return [
-    card(heading, facts({
+  const [about, legs] = [html('div'), html('ol.legs')];
+  const show = t => {
+    fill(about, facts({
       'ID': html('code', t.id),
       'Sender': t.sender && accountLink(t.sender),
       'Reference': t.reference,
       'Memo': t.memo && html('code', html('bdi', t.memo)),
       'Settled': ['at height ', heightLink(t.height), t.ordered < t.height && [', having waited since ', heightLink(t.ordered)]],
-      'Charge': t.sender && charge,
+      'Charge': t.sender && html('span.charge', 'not known'),
       'Why': t.code && [t.state === 'rejected' && t.legs?.length > 1 && `At leg ${t.leg}, `, why(t), whatWasKept(t)],
-    }), verifyTransaction(t, network, showCharge)),
-    t.legs && card(html('ol.legs', t.legs.map((leg, i) => legOf(t, leg, i)))),
-  ];
+    }));
+    fill(legs, t.legs?.map((leg, i) => legOf(t, leg, i)));
+  };
+  const showCharge = credit => credit === undefined || fill(about.querySelector('.charge'), `${number(credit)} credit`);
+  show(t);
+  return [card(heading, about, verifyTransaction(t, network, showCharge, show)), t.legs && card(legs)];
 }
 
 // ABCI takes nothing back from a transaction that has run.
@@ -177,15 +179,16 @@ function query(application, kind, text) {
 // The node knows no application's keys. The page asks each for the one that is
 // customary, and state lets a person ask for any other.
 async function account(typed, parameters) {
-  if (!/^([0-9a-f]{64}|mb1\w+)$/i.test(typed)) throw new Error('An account is mb1…, or @ and 64 hexadecimal digits. “megablock keys” lists your own.');
+  if (!/^([0-9a-f]{64}|mbp?1\w+)$/i.test(typed)) throw new Error('An account is mb1…, or @ and 64 hexadecimal digits. “megablock keys” lists your own.');
   const address = (await import('./client.js')).Address.parse(typed).hex;
   const asked = network.applications.filter(name => !network.singlesOnly?.includes(name));
   const answers = await Promise.all(asked.map(name => query(name, 'key', `account @${address}`).catch(error => error)));
   const absent = asked.filter((_, i) => !(answers[i] instanceof Error || answers[i].value));
-  const reads = asked.map((application, i) => ({application, key: `account @${address}`, answer: answers[i]}));
+  const shown = answers.map(answer => html('div', value(answer)));
+  const reads = asked.map((application, i) => ({application, key: `account @${address}`, answer: answers[i], show: proven => fill(shown[i], value(proven))}));
   return [card(html('h1', 'Account'), html('p', html('code', `@${address}`)),
     html('dl', asked.map((name, i) => !absent.includes(name) && [html('dt', name),
-      html('dd', value(answers[i]), answers[i].height && html('p.quiet', 'at height ', heightLink(answers[i].height)))])),
+      html('dd', shown[i], answers[i].height && html('p.quiet', 'at height ', heightLink(answers[i].height)))])),
     html('p.quiet.note', 'These are the fields under the key “account @…”. ', absent.length > 0 && `There is none in ${absent.join(', ')}. `,
       'For another key or a query, search for an application’s name followed by it.'), verifyReads(reads.filter(read => !(read.answer instanceof Error)))),
   history(address, parameters.get('before') ?? undefined)];
@@ -211,8 +214,9 @@ async function state(text) {
   let answer = read;
   if (!answer.value) answer = await query(application, 'call', question).catch(error => (error.cause === 'invalid_argument' ? answer : error));
   if (!answer.value) await checkQuestion(application, question);
-  return card(html('h1', application), facts({Asked: readable(question), Answer: value(answer), Height: answer.height && heightLink(answer.height)}),
-    answer === read && !network.singlesOnly?.includes(application) && verifyReads([{application, key: question, answer}]));
+  const shown = html('div', value(answer));
+  return card(html('h1', application), facts({Asked: readable(question), Answer: shown, Height: answer.height && heightLink(answer.height)}),
+    answer === read && !network.singlesOnly?.includes(application) && verifyReads([{application, key: question, answer, show: proven => fill(shown, value(proven))}]));
 }
 
 // checkQuestion fails if the application's schema has no table or query by the question's first word.

@@ -2,6 +2,7 @@
 // page and the genesis come from the same node, so each verdict names the genesis, for the reader to compare.
 
 import {fill, html, short} from './dom.js';
+import {label} from './label.js';
 import {noteFailure} from './persist.js';
 
 const limits = {timeoutMs: 6000};
@@ -10,7 +11,7 @@ let connection;
 // connect loads the client when a view first needs it.
 export function connect() {
   connection ??= Promise.all([import('./client.js'), fetch('genesis.json').then(reply => reply.text())]).then(([sdk, text]) => ({
-    sdk, client: new sdk.Client({genesis: sdk.parseGenesis(text), endpoints: [{url: new URL('.', location.href).href}]}),
+    sdk, founding: JSON.parse(text), client: new sdk.Client({genesis: sdk.parseGenesis(text), endpoints: [{url: new URL('.', location.href).href}]}),
   }));
   connection.catch(() => { connection = undefined; });
   return connection;
@@ -36,17 +37,28 @@ function verdict(check) {
 }
 
 export const verifyHeight = m => verdict(async ({sdk, client}) => {
-  const {headerTime, combined, applications} = await client.roots({height: m.height, ...limits});
-  expectSame({time: [m.time, headerTime], root: [m.root, sdk.hex(combined)]});
+  const {time, combined, applications} = await client.roots({height: m.height, ...limits});
+  expectSame({time: [m.time, time], root: [m.root, sdk.hex(combined)]});
   applications.forEach(({state}, i) => expectSame({'state root': [m.roots[i] || '0'.repeat(64), sdk.hex(state)]}));
   return 'the time and the roots';
 });
 
-// Two spellings of a call are the same if they have the same encoding.
-const respell = (sdk, text) => text.match(/"(?:[^"\\]|\\.)*"|\S+/g)?.map(word => sdk.showValue(sdk.parseCall(`_ ${word}`).values[0])).join(' ');
-const sameCall = (sdk, shown, proven) => (shown === proven ? [] : [respell(sdk, shown), respell(sdk, proven)]);
+// printable escapes what could hide or reorder the text around it.
+const printable = text => text.replace(/[\p{C}\p{Zl}\p{Zp}]/gu, c => `\\u${c.codePointAt(0).toString(16).padStart(4, '0')}`);
 
-export const verifyTransaction = (t, network, showCharge) => verdict(async ({sdk, client}) => {
+// sameCall pairs two spellings of a call, which are the same if they have the same encoding. It only serves to name a liar,
+// since the proven one is shown in the end. So it passes over what the node has cut short, or quoted in a way of its own.
+function sameCall(sdk, shown, proven) {
+  const respell = text => text.match(/"(?:[^"\\]|\\.)*"|\S+/g)?.map(word => sdk.showValue(sdk.parseCall(`_ ${word}`).values[0])).join(' ');
+  try {
+    return shown.endsWith('…') || /^0x\w*$/.test(proven) ? [] : [respell(shown), respell(proven)];
+  } catch {
+    return [];
+  }
+}
+
+// verifyTransaction has the calls and the memo drawn again from the proven bytes.
+export const verifyTransaction = (t, network, showCharge, showProven) => verdict(async ({sdk, client}) => {
   const receipt = await client.receipt(t.id, limits);
   if (typeof receipt === 'string') throw new Error(`the node has no receipt, and calls the transaction ${receipt}.`);
   const {status, leg = 0, code, reason} = receipt.outcome;
@@ -55,25 +67,54 @@ export const verifyTransaction = (t, network, showCharge) => verdict(async ({sdk
 
   const {entries: [entry]} = await client.history({account: sdk.Address.parse(t.sender)}, {cursor: sdk.cursorOf(receipt), limit: 1, ...limits});
   if (entry?.receipt.id !== t.id) throw new Error('the transaction is not in the history of that sender.');
-  const {sender, reference, legs} = entry.transaction;
+  const {sender, reference, legs, memo} = entry.transaction;
   expectSame({'sender': [t.sender, sender.hex], 'reference': [t.reference, reference], 'number of legs': [t.legs?.length, legs.length]});
   // The node shows a call with its fed values, and only the receipt of a transaction that applied has those.
   const kit = legs.every(({application, feeds}) => !network.singlesOnly?.includes(application) && (status === 'applied' || feeds.length === 0));
   const fed = (word, from, value) => (from ? sdk.showValue(sdk.decodeValues(receipt.outputs[from].values[value])[0]) : word);
+  const calls = legs.map(leg => kit && sdk.showLeg(leg).replace(/"(?:[^"\\]|\\.)*"|%(\d+)\.(\d+)/g, fed));
   legs.forEach((proven, i) => expectSame({
     party: [t.legs[i].party ?? t.sender, (proven.party?.account ?? sender).hex],
     application: proven.application ? [t.legs[i].application, proven.application] : [],
-    call: kit ? sameCall(sdk, t.legs[i].call, sdk.showLeg(proven).replace(/"(?:[^"\\]|\\.)*"|%(\d+)\.(\d+)/g, fed)) : [],
+    call: kit ? sameCall(sdk, t.legs[i].call, calls[i]) : [],
   }));
+  showProven({
+    ...t, memo: memo.length > 0 && printable(JSON.stringify(sdk.textOf(memo))),
+    legs: t.legs.map((leg, i) => ({...leg, call: kit ? printable(calls[i]) : leg.call})),
+  });
   client.charge(receipt, entry.transaction, limits).catch(noteFailure).then(showCharge, () => {});
-  return kit ? 'the outcome, the parties and the calls' : 'the outcome and the parties';
+  return `${kit ? 'the outcome, the parties and the calls' : 'the outcome and the parties'}, with any memo. The rest is this node’s word`;
 });
 
-export const verifyReads = reads => verdict(async ({sdk, client}) => {
-  await Promise.all(reads.map(async ({application, key, answer}) => {
-    const {name, values} = sdk.parseCall(key);
-    const {value = []} = await client.read(sdk.row(application, name, ...values), {height: Number(answer.height), ...limits});
-    expectSame({[`value in ${application}`]: sameCall(sdk, answer.valueText ?? '', value.map(sdk.showValue).join(' '))});
+// provenSchema returns an application's schema if the charter has it, or else null.
+async function provenSchema(client, application) {
+  const {schema, verified} = await client.schema(application, limits).catch(noteFailure).catch(() => ({}));
+  return verified ? schema : null;
+}
+
+function issuerOf({founding, client}, asset) {
+  const listed = founding.applications.find(({issues}) => issues?.includes(asset));
+  return (listed ?? client.charter.applications.find(({name}) => name === /^(.+)-[^-]+$/.exec(asset)?.[1]))?.name;
+}
+
+// verifyReads has each value drawn again from the proven bytes and the charter's schema.
+export const verifyReads = reads => verdict(async connected => {
+  const {sdk, client} = connected;
+  const showValue = value => printable(sdk.showValue(value));
+  await Promise.all(reads.map(async ({application, key, answer, show}) => {
+    const asked = sdk.parseCall(key);
+    const row = {...sdk.row(application, asked.name, ...asked.values), decode: bytes => bytes};
+    const {value: bytes = new Uint8Array()} = await client.read(row, {height: Number(answer.height), ...limits});
+    const values = answer.valueText ? sdk.decodeValues(bytes) : [];
+    const [what, valueText] = [`value in ${application}`, values.map(showValue).join(' ')];
+    expectSame({[what]: sameCall(sdk, answer.valueText ?? '', values.map(sdk.showValue).join(' '))});
+    expectSame({[what]: [sdk.hex(Uint8Array.from(atob(answer.value ?? ''), c => c.charCodeAt(0))), sdk.hex(bytes)]});
+    if (values.length === 0) return;
+    const fields = await label(await provenSchema(client, application) ?? {}, asked, values, showValue, asset => {
+      const issuer = issuerOf(connected, asset);
+      return issuer && issuer !== application ? provenSchema(client, issuer) : undefined;
+    });
+    show({value: answer.value, valueText, fields});
   }));
   return 'each value, and each absence';
 });

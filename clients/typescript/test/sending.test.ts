@@ -1,0 +1,44 @@
+// What happens to a transaction before it leaves. These need no network.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { setImmediate as idle } from "node:timers/promises";
+import { actingFor, Client, Key, leg, parseGenesis, Proposal, Unanswered } from "../src/index.js";
+import { ReferenceTurns } from "../src/queues.js";
+import { draft } from "../src/signing.js";
+
+const genesis = parseGenesis(readFileSync(new URL("../../../../genesis/testdata/founded.json", import.meta.url), "utf8"));
+const [sponsor, customer] = [1, 2].map((byte) => new Key(new Uint8Array(32).fill(byte)));
+const pay = leg("ledger", "transfer", customer.address, "USD", 1n);
+
+test("whoever sends a proposal seals nothing by that", async () => {
+  const proposal = await Proposal.create(genesis, { reference: 1n, legs: [actingFor(customer.address)(pay), actingFor(sponsor.address)(pay)] }).sign(customer);
+  await assert.rejects(draft({ key: sponsor, proposal }, genesis.hash, 9n), /has 0 of the 1 seals/);
+  assert.equal((await draft({ key: sponsor, cosigners: [sponsor], proposal }, genesis.hash, 9n)).seals.length, 2);
+});
+
+test("fewer references overtake a slow one than an account has ranges", async () => {
+  const [turns, { signal }] = [new ReferenceTurns(), new AbortController()];
+  let [overtaken, settle] = [0, () => {}];
+  const slow = turns.take("a", signal, () => new Promise<void>((resolve) => (settle = resolve)));
+  const later = Array.from({ length: 100 }, () => turns.take("a", new AbortController().signal, async () => overtaken++));
+  await idle();
+  assert.equal(overtaken, 15);
+  settle();
+  await Promise.all([slow, ...later]);
+});
+
+test("a reference waits for its turn no longer than its timeout or its signal", async () => {
+  const client = new Client({ genesis, endpoints: [{ url: "http://node.invalid" }] });
+  let signings = 0;
+  client.sign = () => new Promise(() => signings++);
+  const submit = (reference: number, options = {}) => client.submit({ key: customer, legs: [pay], reference: BigInt(reference) }, { timeoutMs: 10, ...options });
+  for (let reference = 1; reference <= 16; reference++) void submit(reference);
+  await assert.rejects(submit(17), Unanswered);
+  const stop = new AbortController();
+  const stopped = submit(18, { timeoutMs: 3_600_000, signal: stop.signal });
+  stop.abort(new Error("never mind"));
+  await assert.rejects(stopped, /never mind/);
+  assert.equal(signings, 16);
+  client.close();
+});

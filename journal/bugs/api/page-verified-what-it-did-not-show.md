@@ -1,0 +1,11 @@
+# The page called a false balance verified
+
+Found by a model-run test at 5083a1bd (proofs-7 and leads-10).
+
+A node changed a reply's `fields`, and the page showed 666.00 USD above "Verified".
+
+**Cause.** It showed `fields`, judged absence by `value`, and verified only `value_text`.
+
+**Fix.** It compares the bytes, and draws the fields again from those and the charter's schema. Without such a schema they have no names. Memos are drawn from the proof too.
+
+**Test.** `TestThePageDrawsWhatItCallsVerifiedFromTheProof`.
