@@ -62,7 +62,7 @@ func (c *Client) history(ctx context.Context, q HistoryQuery, wait bool, o ReadO
 		request.Account = q.Account.String()
 	}
 	return ask(ctx, c, o, func(ctx context.Context, l *link) (*HistoryPage, error) {
-		response, err := l.bulk.GetHistory(ctx, connect.NewRequest(request))
+		response, err := l.service.GetHistory(ctx, connect.NewRequest(request))
 		if err != nil {
 			return nil, err
 		}

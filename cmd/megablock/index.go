@@ -93,6 +93,7 @@ func (c *cli) index(ctx context.Context, f indexFlags) error {
 	if err != nil {
 		return err
 	}
+	c.keepFloor(s)
 	return c.show(indexView(progress))
 }
 

@@ -20,7 +20,8 @@ func openPostgres(url string) (*sql.DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.RuntimeParams["client_encoding"] = "UTF8" // whatever the role's or the database's default is
+	config.RuntimeParams["client_encoding"] = "UTF8"    // whatever the role's or the database's default is
+	config.DefaultQueryExecMode = pgx.QueryExecModeExec // A named statement would outlive its transaction, and so clash behind a pooler.
 	return stdlib.OpenDB(*config), nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/stdlib"
@@ -58,9 +59,46 @@ func TestPostgreSQLAsPeopleSetItUp(t *testing.T) {
 			t.Error(err)
 		}
 	})
+	t.Run("a pooler, which hands the connection on", func(t *testing.T) {
+		must.Get(d.Progress(t.Context()))
+		wantCell(t, d, "SELECT count(*) FROM pg_prepared_statements", "0")
+	})
 	t.Run("no such database", func(t *testing.T) {
 		if _, err := open(strings.Replace(url, "/postgres?", "/typo?", 1)).AwaitProgress(t.Context()); err == nil || !strings.Contains(err.Error(), "typo") {
 			t.Errorf("got %v", err)
 		}
 	})
+}
+
+func TestAnIndexerGoesOnWithAStandbyThatLacksItsLastCommits(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	server := pgtest.Start(t)
+	d, chain := create(t, server.URL), new(deskChain)
+	must.Do(d.Follow(t.Context(), chain, 2, quiet))
+	failOver := server.Standby()
+	reached, failed := make(chan struct{}), make(chan struct{})
+	chain.before = func(height format.Height) error {
+		if height == 5 {
+			chain.before = nil
+			close(reached)
+			<-failed
+		}
+		return nil
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- d.Follow(t.Context(), chain, 6, quiet) }()
+	awaitProgress := func(height format.Height) {
+		for p, _ := d.Progress(t.Context()); p.Last != height; p, _ = d.Progress(t.Context()) {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	<-reached
+	awaitProgress(4)
+	failOver()
+	awaitProgress(2) // so that the pool has a live connection, and the indexer sees no error
+	close(failed)
+	if err := <-ended; err != nil {
+		t.Fatal(err)
+	}
+	wantCell(t, d, "SELECT count(*) FROM legs", "6")
 }

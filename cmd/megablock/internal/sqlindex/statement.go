@@ -59,6 +59,7 @@ type Statement struct {
 	account format.Address
 	period  Period
 	proven  map[string]uint64 // the balances of the last height
+	lines   int               // the movements within the period
 }
 
 // ErrStale means that the index's last height cannot be read from the nodes.
@@ -160,7 +161,7 @@ func (s *Statement) reconcile(ctx context.Context, chain Chain, g *genesis.Genes
 			return fmt.Errorf("the index's movements of %s do not lead from %d to the proven balance of %d at height %d: "+
 				"its tables have been changed, or this network's ledger is not this program's", asset, first[asset], s.proven[asset], s.Last)
 		}
-		if t.moved || b.Closing.Sign() != 0 {
+		if s.lines += t.moved; t.moved > 0 || b.Closing.Sign() != 0 {
 			s.Balances = append(s.Balances, b)
 		}
 	}
@@ -182,7 +183,7 @@ func (s *Statement) Reach(ctx context.Context, chain Chain, height format.Height
 // sums add up an asset's movements, by how they lie to a period.
 type sums struct {
 	before, within, after big.Int
-	moved                 bool // within it
+	moved                 int // how many lie within it
 }
 
 func sumsOf(all map[string]*sums, asset string) *sums {
@@ -198,7 +199,7 @@ func (s *sums) add(m Movement, p Period) {
 		s.after.Add(&s.after, m.Amount)
 	default:
 		s.within.Add(&s.within, m.Amount)
-		s.moved = true
+		s.moved++
 	}
 }
 
@@ -230,7 +231,7 @@ type Line struct {
 // Lines yields the movements of a statement's period, in the order in which they happened.
 func (d *Database) Lines(ctx context.Context, s *Statement) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
-		balances := map[string]*big.Int{}
+		balances, lines := map[string]*big.Int{}, 0
 		for _, b := range s.Balances {
 			balances[b.Asset] = b.Opening
 		}
@@ -242,10 +243,15 @@ func (d *Database) Lines(ctx context.Context, s *Statement) iter.Seq2[Line, erro
 			if s.period.isAfter(m.Time) || s.period.isBefore(m.Time) {
 				continue
 			}
+			lines++
 			balances[m.Asset] = new(big.Int).Add(cmp.Or(balances[m.Asset], new(big.Int)), m.Amount)
 			if !yield(Line{m, balances[m.Asset]}, nil) {
 				return
 			}
+		}
+		// This is a second reading, and a standby with fewer commits may have answered it.
+		if lines != s.lines {
+			yield(Line{}, errors.New("the index has changed since the statement was reconciled: draw it up again"))
 		}
 	}
 }

@@ -99,3 +99,16 @@ func TestADebitHasOnlyItsOwnAccountsReference(t *testing.T) {
 		}
 	})
 }
+
+func TestAStatementFailsIfItsLinesAreNotThoseThatItReconciled(t *testing.T) {
+	d := create(t, filepath.Join(t.TempDir(), "index.db"))
+	must.Do(d.write(t.Context(), batchOf(1, settled("", issue(1)))))
+	s := must.Get(d.Statement(t.Context(), balanceChain{usd: 1}, new(genesis.Genesis), payee, Period{}))
+	must.Get(d.db.Exec("DELETE FROM movements"))
+	for _, err := range d.Lines(t.Context(), s) {
+		if err != nil {
+			return
+		}
+	}
+	t.Error("it lacks a movement, and says nothing")
+}
