@@ -25,6 +25,8 @@ type directory struct {
 	listed     []Follower
 	validators []Validator
 	admitted   map[string]admission // by key, with the validators
+	// promoted has the followers that have proven their keys at a validator's address.
+	promoted []Peer
 	// visitors have been admitted by the door, in the order of their numbers. Those do pass to other keys.
 	visitors    []visitor
 	lastVisitor int // the one that came last
@@ -79,18 +81,18 @@ func (m *Mesh) SetFollowers(keys []ed25519.PublicKey) error {
 		}
 		d.listed = append(d.listed, Follower{d.followers[i].id, key})
 	}
-	return m.publish(d, before, false)
+	return m.publish(d, before)
 }
 
 // SetValidators replaces the validators' keys and addresses, in as many slots as there were at first. It hangs up
-// on keys that have left, and dials those that have come. A listed follower whose key has joined them is a follower no more.
+// on keys that have left, and dials those that have come.
 func (m *Mesh) SetValidators(validators []Validator) error {
 	m.listing.Lock()
 	defer m.listing.Unlock()
 	before := m.identity.directory.Load()
 	d := *before
 	d.validators = validators
-	if err := m.publish(&d, before, true); err != nil {
+	if err := m.publish(&d, before); err != nil {
 		return err
 	}
 	for slot, p := range m.peers {
@@ -101,22 +103,37 @@ func (m *Mesh) SetValidators(validators []Validator) error {
 	return nil
 }
 
-// publish makes d the directory. If a follower has a validator's key it drops the follower, or else fails.
-func (m *Mesh) publish(d, before *directory, promotes bool) error {
+// promote has a key that a validator's address has proven stand for that validator, if it stood for a follower.
+func (m *Mesh) promote(key string) error {
+	m.listing.Lock()
+	defer m.listing.Unlock()
+	before := m.identity.directory.Load()
+	follower := before.admitted[key].peer
+	if follower == nil || m.isValidator(follower.id) {
+		return nil
+	}
+	d := *before
+	d.promoted = append(slices.Clip(d.promoted), follower.id)
+	return m.publish(&d, before)
+}
+
+// publish makes d the directory. Any operator can name a follower's key as its validator's,
+// so that stays the follower's until [Mesh.promote].
+func (m *Mesh) publish(d, before *directory) error {
 	d.admitted = map[string]admission{}
 	for slot, v := range d.validators {
 		for _, key := range []ed25519.PublicKey{v.Key, v.Next} {
-			if p := m.peers[slot]; p != nil && key != nil {
+			if p := m.peers[slot]; p != nil && key != nil && !d.keepsForFollower(key) {
 				if err := d.admit(p, key, before); err != nil {
 					return err
 				}
 			}
 		}
 	}
-	if promotes {
-		d.listed = slices.DeleteFunc(slices.Clone(d.listed), func(f Follower) bool { return d.admitted[string(f.Key)].peer != nil })
-	}
 	for _, f := range d.listed {
+		if holder := d.admitted[string(f.Key)].peer; holder != nil && m.isValidator(holder.id) {
+			continue
+		}
 		if err := d.admit(d.followers[int(f.Peer)-m.validators], f.Key, before); err != nil {
 			return err
 		}
@@ -131,6 +148,15 @@ func (m *Mesh) publish(d, before *directory, promotes bool) error {
 		}
 	}
 	return nil
+}
+
+func (d *directory) keepsForFollower(key ed25519.PublicKey) bool {
+	return slices.ContainsFunc(d.listed, func(f Follower) bool { return f.Key.Equal(key) && !slices.Contains(d.promoted, f.Peer) })
+}
+
+// names reports whether a peer is a validator that has a key.
+func (d *directory) names(peer Peer, key string) bool {
+	return key != "" && peer >= 0 && int(peer) < len(d.validators) && (key == string(d.validators[peer].Key) || key == string(d.validators[peer].Next))
 }
 
 // whileAdmitted serves a connection until it fails, or its key no longer stands for the peer.

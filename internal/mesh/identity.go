@@ -89,7 +89,7 @@ func (id *identity) dialConfig(l *link) *tls.Config {
 			return nil
 		}
 		found, err := id.identify(state)
-		if err == nil && found != l {
+		if err == nil && (found.class != l.class || !id.directory.Load().names(l.peer.id, keyOf(state))) {
 			return errUnknownKey
 		}
 		return err

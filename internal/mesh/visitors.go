@@ -63,7 +63,7 @@ func (m *Mesh) admitVisitor(key ed25519.PublicKey, credential []byte) error {
 	switch {
 	case i >= 0:
 		d.visitors[i].credential = credential
-		return m.publish(&d, before, false)
+		return m.publish(&d, before)
 	case before.admitted[string(key)].peer != nil:
 		return nil
 	case len(d.visitors) < maxVisitors:
@@ -79,5 +79,5 @@ func (m *Mesh) admitVisitor(key ed25519.PublicKey, credential []byte) error {
 		}
 	}
 	d.visitors[i], d.lastVisitor = visitor{newPeer(m, Peer(m.validators+MaxFollowers+i), key), credential}, i
-	return m.publish(&d, before, false)
+	return m.publish(&d, before)
 }

@@ -1,0 +1,56 @@
+package mesh_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"slices"
+	"testing"
+
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/mesh/meshtest"
+)
+
+var topicWhoAmI = mesh.Topic{ID: 1, Class: mesh.Votes, MaxBytes: 1, Followers: true}
+
+func tellWho(_ context.Context, from mesh.Peer, _ []byte) ([]byte, error) {
+	return []byte{byte(from)}, nil
+}
+
+func awaitKnownAs(t *testing.T, caller *mesh.Mesh, peer byte) {
+	meshtest.Await(t, "the first validator to know the caller", func() bool {
+		reply, err := caller.Call(t.Context(), 0, topicWhoAmI, nil)
+		return err == nil && reply[0] == peer
+	})
+}
+
+func TestAFollowerKeepsAKeyThatAValidatorHasOnlyNamed(t *testing.T) {
+	t.Parallel()
+	c := meshtest.New(t, 2, 1)
+	config := c.Config(0)
+	config.Metrics, config.Validators = nil, slices.Clone(config.Validators)
+	config.Validators[1].Key = config.Followers[0]
+	if _, err := mesh.New(config); err != nil {
+		t.Errorf("the validator cannot start: %v", err)
+	}
+	must.Do(c.Mesh(0).SetValidators(config.Validators))
+	if err := c.Mesh(0).SetFollowers(config.Followers); err != nil {
+		t.Fatalf("the validator cannot reload its followers: %v", err)
+	}
+	must.Do(c.Mesh(0).SetValidators(c.Config(0).Validators))
+	c.Mesh(0).Serve(topicWhoAmI, tellWho)
+	c.Start()
+	must.Do(c.Mesh(0).SetValidators(config.Validators))
+	awaitKnownAs(t, c.Mesh(2), 2)
+}
+
+func TestAValidatorThatIsStillListedAsAFollowerIsAValidator(t *testing.T) {
+	t.Parallel()
+	c := meshtest.New(t, 2, 0)
+	if err := c.Mesh(0).SetFollowers([]ed25519.PublicKey{c.Config(0).Validators[1].Key}); err != nil {
+		t.Fatal(err)
+	}
+	c.Mesh(0).Serve(topicWhoAmI, tellWho)
+	c.Start()
+	awaitKnownAs(t, c.Mesh(1), 1)
+}
