@@ -7,6 +7,7 @@
  *
  *   NO_LAG_BOUND      a key signs however far its execution lags, and so by whatever roster it knows
  *   NO_ROSTER_AHEAD   those who vouch are a quorum of the open height, and not of the one above
+ *   NO_WHOLE_BOOK     the lost key weighs them by whatever roster it knows
  *
  * With NEW_KEYS the validators stay, and two change their keys. Validator 0 does so in place. The other moves to a clean
  * machine: 1 is its old key, which goes on running, and 3 its new one. Either may answer for the slot until 1 retires,
@@ -57,7 +58,14 @@ byte signsAbove;              /* its record: the last height that it has signed 
 #ifdef NO_ROSTER_AHEAD
 #define VOUCHING (tip[0] + 1)
 #else
-#define VOUCHING (tip[0] + 2)
+#define VOUCHING (knows[0] -> tip[0] + 2 : 1)
+#endif
+
+/* Without the link, execution is below the announcement, and so the book is sure only up to START - 1. */
+#ifdef NO_WHOLE_BOOK
+#define knowsRosters true
+#else
+#define knowsRosters (knows[0] || tip[0] + 2 < START)
 #endif
 
 #ifdef NEW_KEYS
@@ -79,7 +87,7 @@ byte signsAbove;              /* its record: the last height that it has signed 
 #elif defined(NO_KEY_AHEAD)
 #define slotVouched has(vouched, keyAt(tip[0] + 1))
 #else
-#define slotVouched has(vouched, keyAt(tip[0] + 2))
+#define slotVouched has(vouched, keyAt(VOUCHING))
 #endif
 #define isVouched (slotVouched && has(vouched, 2))
 #else
@@ -128,8 +136,7 @@ end:
 #ifdef NO_SHARED_RECORD
 	:: d_step { lost && tip[0] + 1 == START -> lost = 0; vouched = 0 }
 #endif
-	/* It is assumed that some peer shows the link to a node that starts: see docs/known-issues.md. */
-	:: d_step { !wasLost -> lost = 1; wasLost = 1; tip[0] = 0; signsAbove = 0; knows[0] = 1 }
-	:: d_step { lost && isVouched -> lost = 0; vouched = 0; signsAbove = tip[0] + 2 }
+	:: d_step { !wasLost -> lost = 1; wasLost = 1; tip[0] = 0; signsAbove = 0; knows[0] = 0 }
+	:: d_step { lost && knowsRosters && isVouched -> lost = 0; vouched = 0; signsAbove = tip[0] + 2 }
 	od
 }

@@ -111,21 +111,32 @@ func (s *settings) peers(executed format.Height) []mesh.Validator {
 		if now.SlotOf(next.NodeKey) >= 0 {
 			next = genesis.Validator{}
 		}
-		if slot == own {
+		if slot == own && s.isValidator() {
 			v, next = s.validator, genesis.Validator{}
 		} else if v.IsVacant() && !next.IsVacant() {
 			v, next = next, v
 		} else if left := before[slot]; v.IsVacant() && executed < era.Start+genesis.Notice && coming.SlotOf(left.NodeKey) < 0 {
 			v = left
 		}
-		if !v.IsVacant() {
+		if !v.IsVacant() && !s.isImpersonated(v) {
 			peers[slot] = mesh.Validator{Key: v.NodeKey[:], Address: cmp.Or(s.config.Mesh.Dial[v.Name], v.Mesh)}
 		}
-		if !next.IsVacant() {
+		if !next.IsVacant() && !s.isImpersonated(next) {
 			peers[slot].Next = next.NodeKey[:]
 		}
 	}
 	return peers
+}
+
+// isImpersonated reports whether this node is a follower, whose key an operator has given to its validator.
+func (s *settings) isImpersonated(by genesis.Validator) bool {
+	return !s.isValidator() && by.NodeKey == format.AddressOf(s.nodeKey)
+}
+
+// executed returns the last height in history.
+func (n *node) executed() format.Height {
+	height, _ := n.history.Last()
+	return height
 }
 
 // addHandover has the node follow the changes of validators.
@@ -155,8 +166,7 @@ func (n *node) addHandover(executor *execute.Executor) {
 // linkSources returns the peers that are up, and the addresses at which none is: a validator with another key may be there.
 func (n *node) linkSources() (sources []links.Source) {
 	addresses := n.addresses()
-	executed, _ := n.history.Last()
-	for slot, v := range n.peers(executed) {
+	for slot, v := range n.peers(n.executed()) {
 		if peer := mesh.Peer(slot); peer != n.network.Self() && n.network.Up(peer) {
 			addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == v.Address })
 			sources = append(sources, func(ctx context.Context, topic mesh.Topic, request []byte) ([]byte, error) {
@@ -181,8 +191,7 @@ func (n *node) followRosters(ctx context.Context) error {
 	defer tick.Stop()
 	for {
 		changed := n.book.Changed()
-		executed, _ := n.history.Last()
-		if err := n.mesh.SetValidators(n.peers(executed)); err != nil {
+		if err := n.mesh.SetValidators(n.peers(n.executed())); err != nil {
 			return err
 		}
 		select {

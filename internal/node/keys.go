@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -16,7 +14,6 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/durable"
 	"tidewater.example/megablock/internal/base/keyfile"
-	"tidewater.example/megablock/internal/node/config"
 )
 
 // keyInForce returns the node key by which others know this node now.
@@ -37,7 +34,7 @@ func (n *node) followKeys(ctx context.Context) (err error) {
 				}
 			}
 		case n.awaitsKey(n.book.Now()[slot].NodeKey):
-			if err := promoteKeys(n.home); err != nil || taken == nil {
+			if err := n.promoteKeys(n.book.Now()[slot]); err != nil || taken == nil {
 				return cmp.Or(err, errNewKeys)
 			}
 			n.key.Store(new(taken))
@@ -59,8 +56,17 @@ func (n *node) followKeys(ctx context.Context) (err error) {
 
 // awaitsKey reports whether a node key waits in the home.
 func (s *settings) awaitsKey(key format.Address) bool {
+	next, waits := s.waitingKey()
+	return waits && next == key
+}
+
+// waitingKey returns the node key that waits in the home, if one does.
+func (s *settings) waitingKey() (key format.Address, waits bool) {
 	next, err := keyfile.Load(s.home.Successor().NodeKeyFile())
-	return err == nil && format.AddressOf(next) == key
+	if err != nil {
+		return key, false
+	}
+	return format.AddressOf(next), true
 }
 
 // takeUpKeys gives the engine and the mesh the keys that are announced for a slot, and returns the node key, or
@@ -95,24 +101,32 @@ func (s *settings) nextKeys() (keys []string) {
 	return keys
 }
 
-// promoteKeys moves the waiting keys over the node's, and so destroys those. The node key goes first: see [finishPromotion].
-func promoteKeys(home config.Home) error {
-	if err := moveKey(home.Successor().NodeKeyFile(), home.NodeKeyFile()); err != nil {
+// promoteKeys moves the waiting keys over the node's, and so destroys those. The node key, which must be the
+// entry's, goes first: see [settings.finishPromotion].
+func (s *settings) promoteKeys(entry genesis.Validator) error {
+	if err := moveKey(s.home.Successor().NodeKeyFile(), s.home.NodeKeyFile()); err != nil {
 		return err
 	}
-	return finishPromotion(home)
+	return s.promoteConsensusKey(entry)
 }
 
-// finishPromotion moves a consensus key that waits without its node key.
-func finishPromotion(home config.Home) error {
-	next := home.Successor()
-	if _, err := os.Stat(next.NodeKeyFile()); !errors.Is(err, fs.ErrNotExist) {
-		return err
+// finishPromotion completes a [settings.promoteKeys] that a crash has cut short. The home must be locked.
+func (s *settings) finishPromotion() error { return s.promoteConsensusKey(s.validator) }
+
+func (s *settings) promoteConsensusKey(entry genesis.Validator) error {
+	if s.strandedKey(entry) == nil {
+		return nil
 	}
-	if err := moveKey(next.ConsensusKeyFile(), home.ConsensusKeyFile()); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	return moveKey(s.home.Successor().ConsensusKeyFile(), s.home.ConsensusKeyFile())
+}
+
+// strandedKey returns the consensus key that still waits although a charter pairs it with the node key in force, or nil.
+func (s *settings) strandedKey(entry genesis.Validator) ed25519.PrivateKey {
+	key, err := keyfile.Load(s.home.Successor().ConsensusKeyFile())
+	if _, paired := s.waitingKey(); err != nil || paired || format.AddressOf(key) != entry.ConsensusKey {
+		return nil
 	}
-	return nil
+	return key
 }
 
 func moveKey(from, to string) error {

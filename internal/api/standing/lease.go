@@ -67,6 +67,8 @@ type sighting struct {
 	newest   format.Height
 	header   time.Time // of the newest megablock that the node serves
 	reached  int64     // the power of the other validators whose links are up
+	// handover says that the height above the newest is the last of its validators, keys or powers.
+	handover bool
 }
 
 // weigh counts by a roster from now on. What a key that has left has answered counts no more.
@@ -109,7 +111,7 @@ func (l *lease) observe(now time.Time, s sighting) {
 		l.since = now
 	}
 	l.newest = s.newest
-	held := l.holds(now)
+	held, granted := l.holds(now), l.until
 	l.greeted = s.greeted
 	l.isolated = s.reached < l.needed && (!l.follower || s.reached == 0)
 	l.until = time.Time{}
@@ -127,6 +129,13 @@ func (l *lease) observe(now time.Time, s sighting) {
 		l.delay = min(l.delay, lead)
 	}
 	l.until = l.freshAsOf(now, s.header).Add(l.term)
+	// One hidden height would then hide all that their successors have decided, so their word renews nothing.
+	// Nor does any from before the charter was known, if the node has found the network here.
+	if s.handover && l.since.IsZero() {
+		l.until = time.Time{}
+	} else if s.handover && granted.Before(l.until) {
+		l.until = granted
+	}
 	if !held && l.holds(now) {
 		l.goal = max(l.goal, s.newest)
 	}

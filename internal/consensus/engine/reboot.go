@@ -101,13 +101,14 @@ func (v *voter) heardSince(since signer.Position) func(validator int) bool {
 func (v *voter) dispel() error {
 	e := v.engine
 	// A validator that helps the chain along and never answers must not keep this one out.
-	if e.passedFresh() {
+	if e.byKnownRosters(e.passedFresh) {
 		e.greeting.limitWitnesses(e.Newest() + blindHeights)
 	}
 	height := e.Newest() + 1
 	round, known := e.roster().lastQuorumRound(v.credibleClaims(height))
+	enough, _ := e.greeting.enoughTestified()
 	// An answer with a certificate shows no votes, and may have come just now.
-	if e.Newest() >= height {
+	if !enough || e.Newest() >= height {
 		return nil
 	}
 	// The first answers count. Later ones show the openings of those who have rebooted
@@ -151,11 +152,15 @@ func (v *voter) awaitedAfterReboot() []string {
 		}
 	}
 	// After another reboot a recovering key doubts again. It then vouches for nobody, so the others may never pass its rounds.
-	if !v.doubts() {
+	if !v.doubts() || !e.knowsRosters() {
 		return nil
 	}
 	claims := v.credibleClaims(e.Newest() + 1)
-	return e.roster().awaited(func(validator int) bool { return claims[validator] >= 0 })
+	believed := func(validator int) bool { return claims[validator] >= 0 }
+	if enough, absent := e.greeting.enoughTestified(); !enough && e.roster().hidesNoQuorum(believed) {
+		return absent // The validators are about to change.
+	}
+	return e.roster().awaited(believed)
 }
 
 // awaited names those who have not been heard, if the others are a quorum and yet too few.

@@ -4,6 +4,7 @@ import (
 	"crypto"
 	"crypto/ed25519"
 	"errors"
+	"slices"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -50,6 +51,19 @@ func (v *voter) keysAt(height format.Height) ownKeys {
 		return keys[1]
 	}
 	return keys[0]
+}
+
+// nodeKeys returns those whose consensus keys share this record, or will.
+func (v *voter) nodeKeys() (held []format.Address) {
+	for _, keys := range v.keys.Load() {
+		held = append(held, format.AddressOf(keys.node))
+	}
+	if v.waitingKey != nil {
+		if key, ok := v.waitingKey(); ok {
+			held = append(held, key)
+		}
+	}
+	return slices.Compact(held)
 }
 
 // hasKeysAbove reports whether this node has its slot's keys for a height that a tip leaves out of sight. Peers admit

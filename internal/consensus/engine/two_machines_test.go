@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/signer"
 )
@@ -93,7 +92,6 @@ func TestAKeyThatIsYetToStartDoesNotVouchToItself(t *testing.T) {
 // The old machine and a laggard are cut off as the last height of the old keys is decided. The victim goes on with
 // the successor and a traitor, is rolled back to that height, and reaches all but the successor.
 func TestAKeyThatIsAboutToRetireIsNoWitnessForItsSuccessor(t *testing.T) {
-	bug := knownbug.Expect(t, "a rolled-back validator takes an old machine's answer for that of its successor, the only honest witness")
 	const victim, moved, laggard, traitor = 0, 1, 2, 3
 	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
 		s, old, clean := a.seats[victim], a.seats[moved], a.announceMove(moved)
@@ -127,7 +125,7 @@ func TestAKeyThatIsAboutToRetireIsNoWitnessForItsSuccessor(t *testing.T) {
 		a.traitor(traitor)
 		a.start(laggard, victim)
 		if a.within(2*witnessPatience, func() bool { return s.Status().LastSigned >= keyChange }) {
-			bug.Errorf("the key has signed up to height %d, and now again at %d", signed, s.Status().LastSigned)
+			t.Errorf("the key has signed up to height %d, and now again at %d", signed, s.Status().LastSigned)
 		}
 	})
 }

@@ -1,0 +1,209 @@
+package engine
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// announcePowers gives the validators other powers from keyChange on.
+func (a *arena) announcePowers(powers ...int64) {
+	for _, s := range a.seats {
+		s.book = genesis.NewBook(a.genesis)
+		reweigh(s.book, keyChange, powers)
+	}
+}
+
+// loseLinks leaves a seat the book of an empty disk, and has it execute nothing.
+func (a *arena) loseLinks(s *seat) {
+	s.book, s.executed = genesis.NewBook(a.genesis), func() format.Height { return 0 }
+}
+
+// holdLastHeight cuts every link as the height before keyChange begins, until the test releases it.
+func (a *arena) holdLastHeight() (release func()) {
+	var released atomic.Bool
+	a.setOverhear(func(mesh.Topic, int, []byte) {
+		for key := range a.signed {
+			if key.Height == keyChange-1 && !released.Load() {
+				a.cut = func(int, int) bool { return true }
+			}
+		}
+	})
+	return func() { released.Store(true); a.setCut(nil) }
+}
+
+func TestAMemoShowsARestoreToBeforeTheKeyHadPower(t *testing.T) {
+	const newcomer, dropped = 3, 2
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		powerless := func() *genesis.Book {
+			book := genesis.NewBook(a.genesis)
+			reweigh(book, dropped, []int64{1, 1, 1, 0})
+			return book
+		}
+		for _, s := range a.seats {
+			s.book = powerless()
+			reweigh(s.book, keyChange, []int64{1, 1, 1, 1})
+		}
+		s := a.seats[newcomer]
+		image := s.fs.CrashClone(vfs.CrashCloneCfg{})
+		a.start(0, 1, 2, newcomer)
+		must.Get(s.Await(t.Context(), keyChange+3))
+		a.stop(0, 1, 2, newcomer)
+		s.fs, s.boot.fs, s.book = image, image, powerless()
+		if a.start(newcomer); !s.voter.signer.Record().Lost {
+			t.Error("the record passes for whole")
+		}
+	})
+}
+
+func TestARebootAtAnErasLastHeightWaitsForAValidatorThatIsLeaving(t *testing.T) {
+	const leaving = 3
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.announcePowers(1, 1, 1, 0)
+		s, release := a.seats[0], a.holdLastHeight()
+		a.start(0, 1, 2, leaving)
+		must.Get(s.Await(t.Context(), keyChange-2))
+		time.Sleep(time.Second)
+		a.stop(0, leaving)
+		release()
+		if a.reboot(0); a.within(2*witnessPatience, func() bool { return s.Status().Voting }) {
+			t.Fatal("it votes without the word of a validator that may have seen it sign there")
+		}
+		if awaited := s.Status().Awaited; !slices.Equal(awaited, []string{a.genesis.Validators[leaving].Name}) {
+			t.Errorf("it says: %s", s.Status().Reason)
+		}
+		if a.start(leaving); !a.advancesWithin(time.Minute) {
+			t.Errorf("once that is back, it says: %s", s.Status().Reason)
+		}
+	})
+}
+
+// Every quorum needs validator 0, so no quorum of others ever vouches to it.
+func TestARebootThatIsLongOverWaitsForNoNewcomer(t *testing.T) {
+	const dead, newcomer = 2, 4
+	inArena(t, 0, []int64{8, 6, 4, 2, 1}, func(t *testing.T, a *arena) {
+		for _, s := range a.seats {
+			s.book = genesis.NewBook(a.genesis)
+			reweigh(s.book, 2, []int64{4, 3, 2, 1, 0})
+			reweigh(s.book, keyChange, []int64{4, 3, 0, 1, 2})
+		}
+		a.start(0, 1, dead, 3)
+		must.Get(a.seats[0].Await(t.Context(), 5))
+		a.reboot(0)
+		must.Get(a.seats[0].Await(t.Context(), 20))
+		if a.stop(dead, newcomer); !a.decidesWithin(time.Minute, keyChange+3, 0) {
+			t.Errorf("at height %d: %s", a.seats[0].Newest(), a.seats[0].Status().Reason)
+		}
+	})
+}
+
+// A validator moves to a clean machine. Its old one and a laggard are cut off before the last height of the old keys is
+// decided. The victim goes on with the successor and a traitor, loses its disk, and reaches all but the successor.
+func wipeBesideAnOldMachine(t *testing.T, prepare func(a *arena, victim *seat), says string) {
+	const victim, moved, laggard, traitor = 0, 1, 2, 3
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		s, old, clean := a.seats[victim], a.seats[moved], a.announceMove(moved)
+		var wiped atomic.Bool
+		a.withhold = func(_, to int, said signer.Statement) bool {
+			return (to == moved || to == laggard || wiped.Load()) && said.Height == keyChange-1 && said.Step == signer.Precommit
+		}
+		a.start(victim, moved, laggard, traitor)
+		must.Get(s.Await(t.Context(), keyChange-1))
+		a.stop(moved, laggard)
+		if tip := max(old.Newest(), a.seats[laggard].Newest()); tip != keyChange-2 {
+			t.Fatalf("the script has failed: those who are cut off are at height %d", tip)
+		}
+		a.moveTo(moved, clean)
+		must.Get(clean.Await(t.Context(), keyChange+12))
+		a.stop(victim, moved, traitor)
+		signed := s.Status().LastSigned
+		time.Sleep(time.Second)
+
+		wiped.Store(true)
+		s.fs = vfs.NewMem()
+		prepare(a, s)
+		a.moveTo(moved, old)
+		a.traitor(traitor)
+		a.start(laggard, victim)
+		record := s.voter.signer.Record
+		if a.within(2*witnessPatience, func() bool { return !record().Lost }) {
+			t.Fatalf("the key has signed at height %d, and may again above %d", signed, record().Abstain)
+		}
+		if reason := s.Status().Reason; !strings.Contains(reason, says) {
+			t.Errorf("it says: %s", reason)
+		}
+	})
+}
+
+func TestAWipedValidatorFixesNoAbstentionWhileItMayLackACharter(t *testing.T) {
+	wipeBesideAnOldMachine(t, (*arena).loseLinks, awaitsRosters)
+}
+
+func TestNoRecoveryBeginsWhileTheValidatorMayLackACharter(t *testing.T) {
+	wipeBesideAnOldMachine(t, func(a *arena, s *seat) {
+		a.loseLinks(s)
+		check(a.t, signer.Recover(s.fs, "signer", nil))
+	}, awaitsRosters)
+}
+
+func TestAnOldMachineEndsNoRecovery(t *testing.T) {
+	wipeBesideAnOldMachine(t, func(a *arena, s *seat) { check(a.t, signer.Recover(s.fs, "signer", nil)) }, "the machine that has the keys of")
+}
+
+func TestABlackoutAtTheLastHeightOfAKeyThatIsReplacedInPlaceNeedsNoOperator(t *testing.T) {
+	const renewed = 1
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.announceKeys(renewed)
+		a.seats[renewed].waitingKey = func() (format.Address, bool) { return format.AddressOf(certificatetest.Key(nextKeys)), true }
+		release := a.holdLastHeight()
+		a.start(0, 1, 2, 3)
+		must.Get(a.seats[0].Await(t.Context(), keyChange-2))
+		time.Sleep(time.Second)
+		a.stop(0, 1, 2, 3)
+		release()
+		if a.reboot(0, 1, 2, 3); !a.advancesWithin(witnessPatience) {
+			t.Error(a.seats[0].Status().Reason)
+		}
+	})
+}
+
+func TestADeadFollowerHaltsNoChainWhoseValidatorsAllRun(t *testing.T) {
+	const rebooted, wiped = 2, 3
+	inArena(t, 1, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.admitted = map[int]int{wiped: 1}
+		a.start(0, 1, rebooted, wiped)
+		must.Get(a.seats[0].Await(t.Context(), 5))
+		a.stop(rebooted, wiped)
+		a.seats[wiped].fs = vfs.NewMem()
+		if a.reboot(rebooted, wiped); !a.advancesWithin(witnessPatience) {
+			t.Error(a.seats[rebooted].Status().Reason)
+		}
+	})
+}
+
+func TestAnEarlierReleaseIsStillGreeted(t *testing.T) {
+	inArena(t, 0, []int64{1, 1}, func(t *testing.T, a *arena) {
+		a.traitor(1).Serve(wire.AskTopic, func(_ context.Context, _ mesh.Peer, request []byte) ([]byte, error) {
+			if must.Get(wire.ParseAsk(request)).Machine {
+				return nil, mesh.RemoteError("1 byte too many")
+			}
+			return wire.Answer{Vouches: true}.Append(nil), nil
+		})
+		if a.reboot(0); !a.within(time.Second, func() bool { return a.seats[0].Status().Voting }) {
+			t.Error(a.seats[0].Status().Reason)
+		}
+	})
+}
