@@ -30,15 +30,15 @@ In the last row, a small validator that returned after a minute ended both heigh
 
 **A wrong guess.** The first two rules seemed to explain it all. But with signatures that took no time, a power of 997 decided by round 16: the prevote then races the timeout, and at times wins.
 
-**It is not mended,** because the release was by then closed to all but mends of safety.
+**It is mended** by the first of these (K7). That had to wait, because its release was closed to all but mends of safety.
 
 | Option | Verdict |
 |---|---|
-| **Wait for the prevotes of a passed turn once the height has a valid block** ([patch](recovered-with-only-odd-turns.patch)) | It only delays a timeout, on which safety does not depend. A passed turn can cost a trip more, but only after a polka that decided nothing. |
+| **Wait for the prevotes of a passed turn once the height has a valid block** | It only delays a timeout, on which safety does not depend. A passed turn can cost a trip more, but only after a polka that decided nothing. |
 | Begin each line that is drawn anew at its head | Not built. Two releases would disagree on who proposes. |
 | Make the opening no vote, which frees the odd rounds | Not built. It needs a second kind of statement. |
 
 With the patch, the seed has the same history until round 8, decides there, and passes. So do the seeds 1 to 1000 at a957a215, and the engine's tests, but for one that failed there without it too, and passes with it at 364972c2.
 The planted bugs, the tests with real processes and the workloads have not been run with it.
 
-**The test.** `TestARecoveredValidatorThatIsAQuorumSoonDecidesAlone` is marked for the last row. Its controls are an even p, and the remedy.
+**The test.** `TestARecoveredValidatorThatIsAQuorumSoonDecidesAlone` has the last row. Its controls are an even p, and the remedy.
