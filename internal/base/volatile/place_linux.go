@@ -20,12 +20,17 @@ func place() (dir string, boot []byte) {
 			return dir, boot
 		}
 	}
-	dir = fmt.Sprint("/dev/shm/megablock-", os.Getuid())
+	return commonPlace(), boot
+}
+
+// commonPlace returns the directory that all of this user's processes find, whatever their environment, or "".
+func commonPlace() string {
+	dir := fmt.Sprint("/dev/shm/megablock-", os.Getuid())
 	_ = os.Mkdir(dir, 0o700) // What counts is what is there now.
 	if isPrivateMemory(dir) {
-		return dir, boot
+		return dir
 	}
-	return "", nil
+	return ""
 }
 
 // isPrivateMemory reports whether a directory lies on no disk, and only this user can write there.
