@@ -207,3 +207,19 @@ func TestAnEarlierReleaseIsStillGreeted(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEquivocationByAValidatorsNextKeyIsKeptToo(t *testing.T) {
+	const offender = 1
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.announceKeys(offender)
+		a.start(0)
+		for _, height := range []format.Height{5, 6, keyChange, keyChange + 1} {
+			a.seats[0].evidence.report(offender, signer.Position{Height: height, Step: signer.Prevote}, [2]Signed{})
+			a.stop(0)
+			a.start(0)
+		}
+		if caught := a.seats[0].Status().Equivocations; len(caught) != 2 || caught[0].Height+caught[1].Height != 5+keyChange {
+			t.Errorf("it keeps %+v", caught)
+		}
+	})
+}

@@ -2,11 +2,10 @@ package engine
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,7 +31,7 @@ type Signed struct {
 	Signature []byte `json:"signature"`
 }
 
-// evidence keeps the first equivocation of each validator, in a file of its own.
+// evidence keeps the first equivocation of each key, in a file of its own.
 // One is proof enough, and an offender must not be able to fill the disk. Nothing
 // in the protocol punishes it, so evidence is for operators and stays out of blocks.
 type evidence struct {
@@ -64,22 +63,41 @@ func openEvidence(fs vfs.FS, dir string, rosters *rosters, record *blame.Record,
 	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
-	for validator := range rosters.size() {
-		var saved Equivocation
-		data, err := durable.ReadFile(fs, e.path(validator))
-		if err != nil && !errors.Is(err, os.ErrNotExist) {
+	names, err := fs.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		var validator int // The file has no checksum, and its name says whose it is.
+		if _, err := fmt.Sscanf(name, "validator-%d", &validator); err != nil || validator < 0 || validator >= rosters.size() || !strings.HasSuffix(name, ".json") {
+			continue
+		}
+		data, err := durable.ReadFile(fs, fs.PathJoin(dir, name))
+		if err != nil {
 			return nil, err
 		}
-		if err == nil && json.Unmarshal(data, &saved) == nil {
-			saved.Validator = validator // The file has no checksum, and its name says whose it is.
-			e.caught = append(e.caught, saved)
+		if saved := new(Equivocation); json.Unmarshal(data, saved) == nil {
+			saved.Validator = validator
+			e.caught = append(e.caught, *saved)
 		}
 	}
 	return e, nil
 }
 
-func (e *evidence) path(validator int) string {
-	return e.fs.PathJoin(e.dir, fmt.Sprintf("validator-%d.json", validator))
+// path returns where a new offence belongs, or "" if its key has been caught before.
+func (e *evidence) path(validator int, height format.Height) string {
+	name := fmt.Sprintf("validator-%d.json", validator)
+	for _, c := range e.caught {
+		if c.Validator != validator {
+			continue
+		}
+		if e.at(c.Height).members[validator].ConsensusKey == e.at(height).members[validator].ConsensusKey {
+			return ""
+		}
+		name = fmt.Sprintf("validator-%d-height-%d.json", validator, height)
+	}
+	return e.fs.PathJoin(e.dir, name)
 }
 
 // hear notes a statement, and returns the first that was heard of its validator for that position.
@@ -106,17 +124,18 @@ func (e *evidence) report(validator int, at signer.Position, proof [2]Signed) {
 	}
 	e.proven[validator] = appendBounded(e.proven[validator], at, maxHeard)
 	e.metrics.equivocations.Inc()
-	if slices.ContainsFunc(e.caught, func(c Equivocation) bool { return c.Validator == validator }) {
+	path := e.path(validator, at.Height)
+	if path == "" {
 		return
 	}
 	offence := Equivocation{Validator: validator, Height: at.Height, Round: at.Round, Step: at.Step.String(), Proof: proof}
 	e.caught = append(e.caught, offence)
 	e.log.Error("a validator has signed two different blocks: its key is stolen, or runs twice",
-		"validator", e.at(at.Height).members[validator].Name, "position", at, "proof", e.path(validator))
+		"validator", e.at(at.Height).members[validator].Name, "position", at, "proof", path)
 
 	data, err := json.MarshalIndent(offence, "", "  ")
 	if err == nil {
-		err = durable.ReplaceFile(e.fs, e.path(validator), data)
+		err = durable.ReplaceFile(e.fs, path, data)
 	}
 	if err != nil {
 		e.log.Error("cannot save the proof of an equivocation", "error", err)
