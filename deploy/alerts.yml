@@ -130,7 +130,7 @@ groups:
           summary: More than 10% of syncs take over 100 ms.
 
       - alert: MegablockDamagedDisk
-        expr: increase(megablock_batchlog_damaged_total[1h]) > 0
+        expr: increase(megablock_batchlog_damaged_total[1h]) > 0 or megablock_links_damaged > 0
         labels: { severity: warning }
         annotations:
           summary: The node read back something other than it wrote.

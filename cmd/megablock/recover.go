@@ -37,11 +37,17 @@ It says what it assumes, and changes nothing until you confirm that. It deletes 
 				voidAbove = new(format.Height(height))
 			}
 			err := node.RecoverSigner(cmd.Context(), c.home, gone, voidAbove, func(r node.Recovery) error {
+				r.Validator = cmp.Or(r.Validator, answer) // Without its charter, nothing here knows the name.
 				done = r
-				explainRecovery(c.stderr, r, voidAbove)
+				done.Validator = cmp.Or(r.Validator, "this validator")
+				explainRecovery(c.stderr, done, voidAbove)
 				name := cmp.Or(r.Validator, "yes") // An input that has ended must not pass for an empty name.
 				if answer == "" {
-					fmt.Fprintf(c.stderr, "If all that is true, type this validator's name, %s: ", name)
+					what := name
+					if r.Validator != "" {
+						what = "this validator's name, " + name
+					}
+					fmt.Fprintf(c.stderr, "If all that is true, type %s: ", what)
 					answer = readLine(cmd.Context(), cmd.InOrStdin())
 				}
 				if answer != name {

@@ -46,7 +46,6 @@ func TestAValidatorWithARemoteSignerStaysWhileItsKeysChange(t *testing.T) {
 
 // The disk is new, so only the peers know that the keys have retired.
 func TestTheStatusOfAValidatorWithRetiredKeysSaysSo(t *testing.T) {
-	bug := knownbug.Expect(t, "status does not say that restored keys have been replaced")
 	c := convene(NewNetworkOf(t, BuiltIn("ledger"), 3, 1))
 	v, backup := c.Nodes[1], map[string]string{}
 	for _, file := range []string{v.Home.NodeKeyFile(), v.Home.ConsensusKeyFile()} {
@@ -69,6 +68,6 @@ func TestTheStatusOfAValidatorWithRetiredKeysSaysSo(t *testing.T) {
 		return cause.MatchString(status) || refused && strings.Contains(status, "cut off")
 	})
 	if !cause.MatchString(status) {
-		bug.Errorf("it says: %s", status)
+		t.Errorf("it says: %s", status)
 	}
 }

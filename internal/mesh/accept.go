@@ -80,7 +80,7 @@ func (m *Mesh) accept(ctx context.Context, listener net.Listener) {
 			} else {
 				err = m.welcome(ctx, c, guest.Host)
 			}
-			if isRefusal(err) {
+			if IsRefusal(err) {
 				complaints.Do(func() { m.log.Warn("closed a connection", "from", socket.RemoteAddr(), "error", err) })
 			}
 		})

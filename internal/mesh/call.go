@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +34,7 @@ func (c Class) Answers() int { return 2 * c.Calls() }
 // link failed before the reply came. The peer may have acted on the request.
 var ErrDown = errors.New("the link to the peer is down")
 
-var errNoReply = errors.New("the peer has refused the call, or sent something other than a reply")
+var errConnected = errors.New("that is the address of a peer which is connected")
 
 // A RemoteError is the text of the error with which a peer answered a call.
 // It is as trustworthy as that peer.
@@ -99,6 +100,7 @@ const anybody Peer = -1
 
 // CallAt is [Mesh.CallEarly] to whoever listens at an address, also while the mesh runs. That may
 // have any key, so the reply must prove itself. It must admit this node's.
+// A listed follower cannot so call a validator to which it is connected, since that would end its other connection.
 func (m *Mesh) CallAt(ctx context.Context, address string, topic Topic, request []byte) ([]byte, error) {
 	p := newPeer(m, anybody, nil)
 	p.at.Store(address)
@@ -124,7 +126,8 @@ func (p *peer) callOnce(ctx context.Context, topic Topic, request []byte) ([]byt
 		case kindReply:
 			return h.readBody(c.stream, topic.MaxBytes)
 		case kindFailure:
-			return nil, errNoReply
+			text, err := h.readBody(c.stream, maxFailureBytes)
+			return nil, cmp.Or(err, error(RemoteError(text)))
 		default: // A follower is sent everything on its own connections.
 			if err := h.skipBody(c.stream); err != nil {
 				return nil, err

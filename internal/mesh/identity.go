@@ -85,10 +85,13 @@ func (id *identity) dialConfig(l *link) *tls.Config {
 	config.NextProtos = []string{id.protocols[l.class]}
 	config.InsecureSkipVerify = true //nolint:gosec // There is no authority to ask; VerifyConnection pins the key.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if l.peer.id == anybody {
+		found, err := id.identify(state)
+		if m := l.peer.mesh; l.peer.id == anybody {
+			if listed := !m.isValidator(m.self) && id.door == nil; listed && err == nil && found.peer.connected.Load() {
+				return errConnected // before this node has shown its key
+			}
 			return nil
 		}
-		found, err := id.identify(state)
 		if err == nil && (found.class != l.class || !id.directory.Load().names(l.peer.id, keyOf(state))) {
 			return errUnknownKey
 		}

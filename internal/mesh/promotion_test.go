@@ -54,3 +54,16 @@ func TestAValidatorThatIsStillListedAsAFollowerIsAValidator(t *testing.T) {
 	c.Start()
 	awaitKnownAs(t, c.Mesh(1), 1)
 }
+
+func TestAFollowersCallAtASeedDoesNotEndItsOwnConnection(t *testing.T) {
+	t.Parallel()
+	c := meshtest.New(t, 1, 1)
+	c.Mesh(0).Serve(topicWhoAmI, tellWho)
+	c.Start()
+	meshtest.Await(t, "a call that leaves the connection alone", func() bool {
+		awaitKnownAs(t, c.Mesh(1), 1)
+		before := c.Mesh(0).Connections(1, mesh.Votes)
+		_, err := c.Mesh(1).CallAt(t.Context(), c.Config(1).Validators[0].Address, topicWhoAmI, nil)
+		return err != nil && c.Mesh(0).Connections(1, mesh.Votes) == before
+	})
+}

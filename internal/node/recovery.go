@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +15,7 @@ import (
 
 // A Recovery is what [RecoverSigner] is about to do.
 type Recovery struct {
-	Validator string
+	Validator string // empty if no charter that the home has names its keys
 	Dir       string // of the signer's record
 	// Awaited are the other validators, each of which must answer before the key signs.
 	// Gone are those that need not.
@@ -31,11 +32,18 @@ type Recovery struct {
 // unless confirm returns nil, and keeps the node from starting meanwhile. For voidAbove, which is mostly nil, see [signer.Void].
 func RecoverSigner(ctx context.Context, home config.Home, gone []string, voidAbove *format.Height, confirm func(Recovery) error) (err error) {
 	s, err := loadSettings(home)
-	if err != nil {
+	if s != nil && (s.awaitsCharter(err) || slices.ContainsFunc(gone, func(name string) bool { return s.book.Coming().Slot(name) < 0 })) {
+		if err := s.fetchLinks(ctx); err != nil {
+			return err
+		}
+		s, err = loadSettings(home)
+	}
+	// The charters may be left only on a follower, from which the start will fetch them.
+	if _, stranger := errors.AsType[strangerError](err); err != nil && !stranger {
 		return err
 	}
-	if !s.isValidator() {
-		return errors.New("a follower signs nothing, and has no record to recover")
+	if !s.isValidator() && !s.awaitsCharter(err) {
+		return cmp.Or(err, errors.New("a follower signs nothing, and has no record to recover"))
 	}
 	recovery, err := planRecovery(s.book.Coming(), s.validator.Name, gone)
 	if err != nil {

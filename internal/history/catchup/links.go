@@ -28,8 +28,12 @@ func (f *fetcher) linksWhile(ctx context.Context, height format.Height, lacks fu
 		charter *genesis.Charter
 	}
 	book := f.history.Book()
-	for lacks(book) {
+	for {
+		// The count comes before the test. Others add links too, and no peer has the one after the last.
 		q := request{kind: kindLink, height: height, link: len(book.Charters()), circle: f.circle}
+		if !lacks(book) {
+			return nil
+		}
 		link, err := askWhole(ctx, f.peers, q, certificate.MaxLinkBytes, func(b []byte) (v verified, err error) {
 			v.encoded = bytes.Clone(b)
 			if v.charter, err = certificate.VerifyLink(book, v.encoded); err != nil && len(book.Charters()) > q.link {
@@ -44,5 +48,4 @@ func (f *fetcher) linksWhile(ctx context.Context, height format.Height, lacks fu
 			return err
 		}
 	}
-	return nil
 }

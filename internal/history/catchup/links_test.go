@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/history"
@@ -47,6 +48,28 @@ func TestALinkThatHasComeMeanwhileIsNoForgery(t *testing.T) {
 		defer cancel()
 		if err := f.links(ctx, record); err != nil || len(f.peers.record.List()) > 0 {
 			t.Errorf("it ends with %v, and blames %v", err, f.peers.record.List())
+		}
+	})
+}
+
+func TestNoLinkAfterTheLastIsAskedFor(t *testing.T) {
+	g := historytest.Genesis(1, 1, window)
+	log := must.Get(batchlog.Open("log", batchlog.Options{FS: vfs.NewMem()}))
+	defer log.Close()
+	behind := must.Get(history.Open(history.Config{Genesis: g, Dir: "history", FS: vfs.NewMem(), Log: log}))
+	defer behind.Close()
+	last := g.Charter()
+	last.Previous, last.Start = g.Hash(), 3
+	synctest.Test(t, func(t *testing.T) {
+		f := &fetcher{history: behind, peers: peersOn(t, linkGiver{link: []byte("the last"), meanwhile: func() {}})}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		err := f.linksWhile(ctx, 1, func(book *genesis.Book) bool {
+			defer func() { must.Do(behind.AddLink([]byte("the last"), last)) }() // by another way, just after the test
+			return len(book.Charters()) == 0
+		})
+		if err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -9,7 +9,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -26,6 +28,9 @@ type Store struct {
 	book     *genesis.Book
 	verifier *certificate.Verifier // kept, since a new one hashes the whole genesis
 	adding   sync.Mutex
+
+	damaged sync.Map // by index, until it is mended
+	race    race
 }
 
 var errDamaged = errors.New("the link's file is damaged")
@@ -47,7 +52,7 @@ func Open(fs vfs.FS, dir string, g *genesis.Genesis) (*Store, error) {
 func (s *Store) path(index int) string { return s.fs.PathJoin(s.dir, fmt.Sprintf("%06d.link", index)) }
 
 func (s *Store) load(index int) error {
-	encoded, err := s.Link(index)
+	encoded, err := s.read(index)
 	if err != nil {
 		return err
 	}
@@ -66,8 +71,56 @@ func (s *Store) load(index int) error {
 // Book returns the charters of the links. Only the store may add to it.
 func (s *Store) Book() *genesis.Book { return s.book }
 
-// Link returns an encoded link, counted from 0.
+// Link returns an encoded link, counted from 0. If the book has it and its file is bad, that is fetched again.
 func (s *Store) Link(index int) ([]byte, error) {
+	held := index < len(s.book.Charters())
+	link, err := s.read(index)
+	if held && (errors.Is(err, errDamaged) || errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.EIO)) {
+		s.damaged.Store(index, true)
+	}
+	return link, err
+}
+
+// Damaged returns the indices of the links whose files have been found bad, and are yet to be fetched again.
+func (s *Store) Damaged() (indices []int) {
+	for index := range s.damaged.Range {
+		indices = append(indices, index.(int))
+	}
+	slices.Sort(indices)
+	return indices
+}
+
+func (s *Store) lacks(index int) bool {
+	_, damaged := s.damaged.Load(index)
+	return damaged || index >= len(s.book.Charters())
+}
+
+// mend replaces a damaged link by another, if that proves the same charter.
+func (s *Store) mend(index int, encoded []byte) error {
+	charters, before := s.book.Charters(), genesis.NewBook(s.book.Genesis())
+	for _, charter := range charters[:index] {
+		if err := before.Add(charter); err != nil {
+			return err
+		}
+	}
+	if charter, _ := certificate.VerifyLink(before, encoded); charter == nil || charter.Hash() != charters[index].Hash() {
+		return nil
+	}
+	s.adding.Lock()
+	defer s.adding.Unlock()
+	defer s.damaged.Delete(index)
+	return s.save(index, encoded)
+}
+
+func (s *Store) save(index int, encoded []byte) error {
+	if err := durable.MakeDir(s.fs, s.dir); err != nil {
+		return err
+	}
+	sum := format.Sum(encoded)
+	return durable.ReplaceFile(s.fs, s.path(index), append(sum[:], encoded...))
+}
+
+func (s *Store) read(index int) ([]byte, error) {
 	content, err := durable.ReadFile(s.fs, s.path(index))
 	if err != nil {
 		return nil, err
@@ -85,11 +138,7 @@ func (s *Store) Add(encoded []byte, charter *genesis.Charter) error {
 	s.adding.Lock()
 	defer s.adding.Unlock()
 	if charter.Previous == s.book.HashOf(s.book.Newest()) {
-		if err := durable.MakeDir(s.fs, s.dir); err != nil {
-			return err
-		}
-		sum := format.Sum(encoded)
-		if err := durable.ReplaceFile(s.fs, s.path(len(s.book.Charters())), append(sum[:], encoded...)); err != nil {
+		if err := s.save(len(s.book.Charters()), encoded); err != nil {
 			return err
 		}
 	}
