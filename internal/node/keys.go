@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -111,7 +113,12 @@ func (s *settings) promoteKeys(entry genesis.Validator) error {
 }
 
 // finishPromotion completes a [settings.promoteKeys] that a crash has cut short. The home must be locked.
-func (s *settings) finishPromotion() error { return s.promoteConsensusKey(s.validator) }
+func (s *settings) finishPromotion() error {
+	if s.awaitsKey(s.validator.NodeKey) {
+		return s.promoteKeys(s.validator)
+	}
+	return s.promoteConsensusKey(s.validator)
+}
 
 func (s *settings) promoteConsensusKey(entry genesis.Validator) error {
 	if s.strandedKey(entry) == nil {
@@ -123,15 +130,28 @@ func (s *settings) promoteConsensusKey(entry genesis.Validator) error {
 // strandedKey returns the consensus key that still waits although a charter pairs it with the node key in force, or nil.
 func (s *settings) strandedKey(entry genesis.Validator) ed25519.PrivateKey {
 	key, err := keyfile.Load(s.home.Successor().ConsensusKeyFile())
-	if _, paired := s.waitingKey(); err != nil || paired || format.AddressOf(key) != entry.ConsensusKey {
+	if node, waits := s.waitingKey(); err != nil || waits && node != entry.NodeKey || format.AddressOf(key) != entry.ConsensusKey {
 		return nil
 	}
 	return key
 }
 
+// moveKey also works between file systems. A crash may then leave the key in both places.
 func moveKey(from, to string) error {
-	if err := os.Rename(from, to); err != nil {
+	err := os.Rename(from, to)
+	if !errors.Is(err, syscall.EXDEV) {
+		return cmp.Or(err, durable.SyncDir(vfs.Default, filepath.Dir(to)))
+	}
+	key, err := keyfile.Load(from)
+	if err != nil {
 		return err
 	}
-	return durable.SyncDir(vfs.Default, filepath.Dir(to))
+	draft := to + ".next"
+	if err := cmp.Or(os.RemoveAll(draft), keyfile.Save(draft, key)); err != nil {
+		return err
+	}
+	if err := moveKey(draft, to); err != nil {
+		return err
+	}
+	return os.Remove(from)
 }
