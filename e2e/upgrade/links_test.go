@@ -56,3 +56,21 @@ func TestAValidatorWithoutDataWaitsForItsPeersAndAsksWithItsWaitingKey(t *testin
 	Start(peer)
 	AwaitReady(c.Nodes...)
 }
+
+func TestAFounderWithAnEmptyDiskLearnsOfTheValidatorsThatDialIt(t *testing.T) {
+	c := convene(NewNetworkOf(t, BuiltIn("ledger"), 1))
+	founder := c.Nodes[0]
+	heir, add := c.recruit("heir")
+	c.awaitStart(c.pass(add))
+	Start(heir)
+	AwaitReady(heir)
+	c.awaitStart(c.pass(power(heir, 3)))
+	for _, lost := range [][]string{{founder.DataDir()}, {founder.DataDir(), founder.SignerDir()}} {
+		StopCleanly(founder)
+		for _, dir := range lost {
+			Check(t, os.RemoveAll(dir))
+		}
+		Start(founder)
+		AwaitReady(founder)
+	}
+}

@@ -90,7 +90,7 @@ func (m *Mesh) accept(ctx context.Context, listener net.Listener) {
 // authenticate turns a socket into a connection, or closes it.
 func (m *Mesh) authenticate(ctx context.Context, socket net.Conn, awaitTurn func() error) (*conn, error) {
 	began := m.now.Load()
-	stream := tls.Server(socket, m.identity.acceptConfig(awaitTurn))
+	stream := tls.Server(socket, m.identity.acceptConfig(awaitTurn, func(port string) { m.callers.note(socket.RemoteAddr(), port) }))
 	if err := stream.HandshakeContext(ctx); err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"math/big"
@@ -24,14 +25,12 @@ type identity struct {
 	certificate atomic.Pointer[tls.Certificate]
 	door        Door     // or nil
 	protocols   []string // by class
+	port        string   // of this validator's address: see [Mesh.Callers]
 	directory   atomic.Pointer[directory]
 }
 
-func newIdentity(key ed25519.PrivateKey, genesis [32]byte) (*identity, error) {
-	if len(key) != ed25519.PrivateKeySize {
-		return nil, fmt.Errorf("the node key has %d bytes, not %d", len(key), ed25519.PrivateKeySize)
-	}
-	id := new(identity)
+func newIdentity(key ed25519.PrivateKey, genesis [32]byte, port string) (*identity, error) {
+	id := &identity{port: port}
 	id.directory.Store(new(directory))
 	for _, name := range classNames {
 		id.protocols = append(id.protocols, fmt.Sprintf("megablock/1/%x/%s", genesis, name))
@@ -40,7 +39,7 @@ func newIdentity(key ed25519.PrivateKey, genesis [32]byte) (*identity, error) {
 }
 
 func (id *identity) certify(key ed25519.PrivateKey, credential []byte) error {
-	template := &x509.Certificate{SerialNumber: big.NewInt(1), SubjectKeyId: credential}
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), SubjectKeyId: credential, Subject: pkix.Name{CommonName: id.port}}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return fmt.Errorf("certify the node key: %w", err)
@@ -101,8 +100,8 @@ func (id *identity) dialConfig(l *link) *tls.Config {
 }
 
 // acceptConfig calls awaitTurn before it spends any cryptography on a dialler, and
-// spends none on one that cannot even name the network.
-func (id *identity) acceptConfig(awaitTurn func() error) *tls.Config {
+// spends none on one that cannot even name the network. It calls refused with the port that an unknown key names.
+func (id *identity) acceptConfig(awaitTurn func() error, refused func(port string)) *tls.Config {
 	config := id.baseConfig()
 	config.NextProtos = id.protocols
 	config.ClientAuth = tls.RequireAnyClientCert
@@ -116,6 +115,9 @@ func (id *identity) acceptConfig(awaitTurn func() error) *tls.Config {
 		_, err := id.identify(state)
 		if errors.Is(err, errUnknownKey) && id.credentialOf(state) != nil {
 			return nil
+		}
+		if errors.Is(err, errUnknownKey) && len(state.PeerCertificates) > 0 {
+			refused(state.PeerCertificates[0].Subject.CommonName)
 		}
 		return err
 	}

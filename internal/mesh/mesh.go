@@ -76,6 +76,7 @@ type Mesh struct {
 	metrics    *metrics
 
 	familiar, strangers lobby
+	callers             callers
 	held                *fair.Pool // see [maxHeldBytes]
 
 	handlers [256]atomic.Pointer[handler]
@@ -93,6 +94,9 @@ type handler struct {
 
 // New returns a mesh that connects to nothing until it runs.
 func New(config Config) (*Mesh, error) {
+	if len(config.Key) != ed25519.PrivateKeySize {
+		return nil, fmt.Errorf("the node key has %d bytes, not %d", len(config.Key), ed25519.PrivateKeySize)
+	}
 	m := &Mesh{
 		self:       Peer(len(config.Validators)),
 		validators: len(config.Validators),
@@ -105,13 +109,11 @@ func New(config Config) (*Mesh, error) {
 	if m.log == nil {
 		m.log = slog.New(slog.DiscardHandler)
 	}
-	var err error
-	if m.identity, err = newIdentity(config.Key, config.Genesis); err != nil {
-		return nil, err
-	}
+	var port string
 	for i, validator := range config.Validators {
 		if validator.Key.Equal(config.Key.Public()) || validator.Next.Equal(config.Key.Public()) {
 			m.self = Peer(i)
+			_, port, _ = net.SplitHostPort(validator.Address)
 			m.peers = append(m.peers, nil)
 			continue
 		}
@@ -119,6 +121,10 @@ func New(config Config) (*Mesh, error) {
 			return nil, fmt.Errorf("address of validator %d: %w", i, err)
 		}
 		m.peers = append(m.peers, newPeer(m, Peer(i), nil))
+	}
+	var err error
+	if m.identity, err = newIdentity(config.Key, config.Genesis, port); err != nil {
+		return nil, err
 	}
 	if err := m.SetValidators(config.Validators); err != nil {
 		return nil, err

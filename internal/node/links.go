@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -79,7 +80,7 @@ func (s *settings) fetchLinks(ctx context.Context) error {
 	return s.seekLinks(ctx, false, func() bool { return s.isNamed() || s.consensusKey == nil })
 }
 
-// awaitLinks also asks its followers. It asks again and again, until the book has enough or [seekPatience] is over.
+// awaitLinks also asks those who dial it. It asks again and again, until the book has enough or [seekPatience] is over.
 func (s *settings) awaitLinks(ctx context.Context, enough func() bool) error {
 	return s.seekLinks(ctx, true, enough)
 }
@@ -93,10 +94,13 @@ func (s *settings) seekLinks(ctx context.Context, patient bool, enough func() bo
 	defer cancel()
 	var listening, asking errgroup.Group
 	sources := slices.Concat(s.sourcesAs(s.nodeKey, s.addresses()), s.sourcesAsSuccessor(s.addresses()))
-	if patient {
-		sources = append(sources, s.awaitFollowers(ctx, &listening)...)
+	var answered atomic.Pointer[time.Time]              // first
+	if len(sources)+len(s.config.Mesh.Followers) == 0 { // It may be all of the network.
+		answered.Store(new(time.Now()))
 	}
-	var answered atomic.Pointer[time.Time] // first
+	if patient {
+		sources = append(sources, s.awaitCallers(ctx, &listening)...)
+	}
 	for _, source := range sources {
 		noting := func(ctx context.Context, topic mesh.Topic, request []byte) ([]byte, error) {
 			reply, err := source(ctx, topic, request)
@@ -124,10 +128,10 @@ func (s *settings) seekLinks(ctx context.Context, patient bool, enough func() bo
 	return errors.Join(err, listening.Wait(), unlock())
 }
 
-// awaitFollowers listens for a validator's followers until ctx ends, and returns them as sources. They cannot be
-// dialled, and may have the only links that are left. The mesh serves nothing but links, and dials nobody.
-func (s *settings) awaitFollowers(ctx context.Context, listening *errgroup.Group) []links.Source {
-	if len(s.config.Mesh.Followers) == 0 || s.consensusKey == nil && s.config.Signer.Listen == "" {
+// awaitCallers listens at a validator's address until ctx ends. It returns as sources its followers, which cannot be dialled and
+// may have the only links that are left, and validators that it has yet to hear of. The mesh serves nothing but links, and keeps no connection.
+func (s *settings) awaitCallers(ctx context.Context, listening *errgroup.Group) []links.Source {
+	if s.consensusKey == nil && s.config.Signer.Listen == "" {
 		return nil
 	}
 	validators := s.peers(0)
@@ -147,7 +151,7 @@ func (s *settings) awaitFollowers(ctx context.Context, listening *errgroup.Group
 	}
 	s.links.Serve(m, func() []byte { return nil })
 	listening.Go(func() error { return m.Run(ctx, port) })
-	var sources []links.Source
+	sources := []links.Source{someCaller(m)}
 	for _, follower := range m.Followers() {
 		sources = append(sources, sourceAt(m, follower.Peer))
 	}
@@ -190,6 +194,19 @@ func callersOf(caller *mesh.Mesh, addresses []string) (sources []links.Source) {
 	return sources
 }
 
+// someCaller asks one of [mesh.Mesh.Callers]. It draws anew for each link.
+func someCaller(m *mesh.Mesh) links.Source {
+	var address string
+	return func(ctx context.Context, topic mesh.Topic, request []byte) ([]byte, error) {
+		if callers := m.Callers(); len(callers) == 0 {
+			return nil, mesh.ErrDown
+		} else if !links.Continues(request) {
+			address = callers[rand.IntN(len(callers))]
+		}
+		return m.CallAt(ctx, address, topic, request)
+	}
+}
+
 func sourceAt(network mesh.Network, peer mesh.Peer) links.Source {
 	return func(ctx context.Context, topic mesh.Topic, request []byte) ([]byte, error) {
 		return network.Call(ctx, peer, topic, request)
@@ -209,6 +226,9 @@ func (n *node) linkSources() (sources []links.Source) {
 		if n.network.Up(follower.Peer) {
 			sources = append(sources, sourceAt(n.network, follower.Peer))
 		}
+	}
+	if n.isValidator() && len(n.mesh.Callers()) > 0 {
+		sources = append(sources, someCaller(n.mesh))
 	}
 	switch {
 	case n.isValidator():

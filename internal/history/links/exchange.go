@@ -32,11 +32,18 @@ const (
 	// glance is how often a node looks whether it may lack links.
 	glance = 250 * time.Millisecond
 	// asksAtOnce bounds the peers that are being asked, so that dead addresses do not hold up the others.
-	asksAtOnce = 8
+	asksAtOnce = 20
 )
 
 // A Source calls one node.
 type Source func(ctx context.Context, topic mesh.Topic, request []byte) ([]byte, error)
+
+// Continues reports whether a request is for a later piece, which must go to the same node as the one before.
+func Continues(request []byte) bool {
+	r := codec.NewReader(request)
+	r.Uint()
+	return r.Uint() > 0
+}
 
 // Serve answers peers. Newest returns this node's newest certificate, or nil.
 func (s *Store) Serve(network mesh.Network, newest func() []byte) {
