@@ -1,0 +1,34 @@
+package upgrade
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/client"
+	. "tidewater.example/megablock/e2e/harness"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/node/testnet"
+)
+
+func TestAnOperatorCannotNameKeysThatItDoesNotHold(t *testing.T) {
+	bug := knownbug.Expect(t, "rotate takes keys without a proof of possession")
+	c := convene(NewNetworkOf(t, BuiltIn("ledger"), 3, 1))
+	v := c.Nodes[1]
+	rotate := client.NodeLeg("rotate", format.Text(v.Name), public(testnet.Key("", "")), public(testnet.Key("", "")))
+	if must.Get(c.Client.Submit(Patient(t), SignedBy(v.Key(v.Home.OperatorKeyFile()), rotate))).Outcome.Status == format.Applied {
+		bug.Errorf("it has applied")
+	}
+}
+
+func TestAMoveToAWrongAddressHaltsNoChain(t *testing.T) {
+	bug := knownbug.Expect(t, "a third that moves to wrong addresses halts the chain")
+	c := convene(NewNetworkOf(t, BuiltIn("ledger"), 1, 1))
+	v, wrong := c.Nodes[1], c.Nodes[0].Mesh
+	start := c.pass(client.NodeLeg("move", format.Text(v.Name), format.Text(wrong), format.Text("http://"+v.API))).Start
+	c.Nodes[0].AwaitHeight(start - 2)
+	if !Within(8*time.Second, func() bool { return c.Highest() > start+50 }) {
+		bug.Errorf("the move is from height %d, and the chain stands at %d", start, c.Highest())
+	}
+}

@@ -1,0 +1,135 @@
+package engine
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/internal/base/durable"
+	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+func TestASignerThatHangsDoesNotPassForVoting(t *testing.T) {
+	onRig(t, []int64{1, 1, 1, 1}, func(t *testing.T, r *rig) {
+		r.strike(fault{signing: 2 * hangsAfter}, 1)
+		if time.Sleep(hangsAfter + time.Second); !strings.Contains(r.seats[1].Status().Reason, "hung") {
+			t.Errorf("it says %q", r.seats[1].Status().Reason)
+		}
+	})
+}
+
+// silentWitnesses seats three validators that answer every greeting, and have seen nothing.
+func (a *arena) silentWitnesses() (victim int) {
+	a.start(0)
+	victim = a.seats[0].proposers.of(wire.Turn{Height: 1})
+	a.stop(0)
+	for _, other := range without([]int{0, 1, 2, 3}, victim) {
+		a.traitor(other)
+	}
+	return victim
+}
+
+// signsInRoundZero runs a validator for a minute at most.
+func (a *arena) signsInRoundZero(validator int) bool {
+	a.start(validator)
+	defer a.stop(validator)
+	return a.within(time.Minute, func() bool {
+		last := a.seats[validator].voter.signer.Record().Last()
+		return last.Height == 1 && last.Round == 0
+	})
+}
+
+func TestARolledBackKeyDoesNotSignAgainWhatNoWitnessShows(t *testing.T) {
+	bug := knownbug.Expect(t, "a key that is rolled back and rebooted goes by its record once all have answered")
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		victim := a.silentWitnesses()
+		image := a.seats[victim].fs.CrashClone(vfs.CrashCloneCfg{})
+		if !a.signsInRoundZero(victim) {
+			t.Fatal("the script has failed")
+		}
+		if a.seats[victim].fs = image; a.signsInRoundZero(victim) {
+			bug.Errorf("it has signed there again")
+		}
+	})
+}
+
+func TestAKeyDoesNotSignAgainWhatItHasSignedOnASpareMachine(t *testing.T) {
+	bug := knownbug.Expect(t, "after a fail-back, the first machine's memo lets it sign where the spare has")
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		victim := a.silentWitnesses()
+		first, spare := a.seats[victim], &seat{fs: a.seats[victim].fs.CrashClone(vfs.CrashCloneCfg{}), chain: &fakeChain{self: victim}}
+		check(t, NoteUnused(spare.memo()))
+		use := func(machine *seat) bool {
+			a.mu.Lock()
+			a.seats[victim] = machine
+			a.mu.Unlock()
+			return a.signsInRoundZero(victim)
+		}
+		if !use(spare) {
+			t.Fatal("the script has failed")
+		}
+		a.traitor((victim+1)%4).Serve(wire.AskTopic, func(context.Context, mesh.Peer, []byte) ([]byte, error) { return nil, errors.New("the witness is away") })
+		if use(first) {
+			bug.Errorf("it has signed there again")
+		}
+	})
+}
+
+func TestAContainersRestartBesideAnAbsentQuarterIsNoHalt(t *testing.T) {
+	bug := knownbug.Expect(t, "a restart that loses the memo counts as a reboot")
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.start(0, 1, 2)
+		must.Get(a.seats[1].Await(t.Context(), 5))
+		a.stop(1)
+		check(t, a.seats[1].memo().Erase())
+		if a.start(1); !a.advancesWithin(2 * witnessPatience) {
+			bug.Errorf("%s", a.seats[1].Status().Reason)
+		}
+	})
+}
+
+func TestALaunchGoesOnAfterAThirdHaveMovedTheirRecordsAside(t *testing.T) {
+	bug := knownbug.Expect(t, "keys that have run another chain pass for lost ones, and the launch waits for recover-signer")
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(_ *testing.T, a *arena) {
+		a.seats[2].fs, a.seats[3].fs = vfs.NewMem(), vfs.NewMem()
+		if a.start(0, 1, 2, 3); !a.advancesWithin(2 * witnessPatience) {
+			bug.Errorf("%s", a.seats[3].Status().Reason)
+		}
+	})
+}
+
+func TestAnEquivocatorCannotHaveItsFirstStatementForgotten(t *testing.T) {
+	bug := knownbug.Expect(t, "other statements push the first half of a conflict out")
+	e := must.Get(openEvidence(vfs.NewMem(), "evidence", newRoster(testGenesis(1, 1)).rosters, nil, nil, nil))
+	first := signer.Statement{Position: signer.Position{Height: 1, Step: signer.Prevote}, Block: signer.Block{Parts: 1}}
+	e.hear(1, first)
+	for round := range maxHeard {
+		e.hear(1, signer.Statement{Position: signer.Position{Height: 1, Round: 1 + round}})
+	}
+	if e.hear(1, signer.Statement{Position: first.Position}) != first {
+		bug.Errorf("the conflict goes unnoticed")
+	}
+}
+
+func TestADamagedProofOfEquivocationShowsNoOtherHeight(t *testing.T) {
+	bug := knownbug.Expect(t, "a proof's file has no checksum")
+	r, disk := newRoster(testGenesis(1, 1)), vfs.NewMem()
+	path := must.Get(openEvidence(disk, "evidence", r.rosters, nil, nil, nil)).path(1, 5)
+	vote := func(block signer.Block) Signed {
+		return r.proof(resign(r, 1, signer.Statement{Position: signer.Position{Height: 5, Step: signer.Prevote}, Block: block, Time: 1}))
+	}
+	damaged := Equivocation{Validator: 1, Height: 7, Step: "prevote", Proof: [2]Signed{vote(signer.Block{}), vote(signer.Block{Parts: 1})}}
+	check(t, durable.ReplaceFile(disk, path, must.Get(json.Marshal(damaged))))
+	if caught := must.Get(openEvidence(disk, "evidence", r.rosters, nil, nil, nil)).list(); len(caught) != 1 || caught[0].Height != 5 {
+		bug.Errorf("it shows %d offences, and not the one at height 5", len(caught))
+	}
+}
