@@ -77,7 +77,9 @@ func TestAKeyDoesNotSignAgainWhatItHasSignedOnASpareMachine(t *testing.T) {
 		if !use(spare) {
 			t.Fatal("the script has failed")
 		}
-		a.traitor((victim+1)%4).Serve(wire.AskTopic, func(context.Context, mesh.Peer, []byte) ([]byte, error) { return nil, errors.New("the witness is away") })
+		a.traitor((victim+1)%4).Serve(wire.AskTopic, func(context.Context, mesh.Peer, []byte) ([]byte, error) {
+			return nil, errors.New("the witness is away")
+		})
 		if use(first) {
 			bug.Errorf("it has signed there again")
 		}
