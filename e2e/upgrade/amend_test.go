@@ -251,8 +251,14 @@ func TestApplicationsAreAddedUnderLoad(t *testing.T) {
 	WantText(t, Run(t, "query", home, "counter", "count"), "10")
 	WantText(t, Run(t, "roots", home), "counter", "notary")
 
-	t.Log("a validator that lacks the program stays ready, and says so")
-	AwaitReady(late)
+	t.Log("a validator that lacks the program of an application that has run is not ready, and says why")
+	late.AwaitDetail("counter is down")
+	Await(t, "it to serve the others", func() bool { ready, _ := late.Readiness("?applications=ledger,exchange,notary"); return ready })
+	for _, parameters := range []string{"", "?applications=counter"} {
+		if ready, text := late.Readiness(parameters); ready {
+			t.Errorf("/readyz%s says: %s", parameters, text)
+		}
+	}
 	WantText(t, strings.Join(late.Status().GetWarnings(), " "), "the council has added counter")
 	StopCleanly(late)
 	late.ServeCounter(Self(t))

@@ -56,14 +56,14 @@ func (s *Server) mountStandard(mux *http.ServeMux) {
 type readiness struct{ *Server }
 
 func (s readiness) Check(_ context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
-	matters := everyApplication
+	var named func(string) bool
 	if service := request.Service; service != "" && service != apiv1connect.NodeServiceName {
 		if _, err := s.part(service); isUnknownApplication(err) {
 			return nil, connect.NewError(connect.CodeNotFound, errors.New("this node has no such service or application"))
 		}
-		matters = func(name string) bool { return name == service }
+		named = func(name string) bool { return name == service }
 	}
-	if s.statusFor(matters).GetReady() {
+	if s.statusFor(named).GetReady() {
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
 	}
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
