@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
@@ -33,6 +34,8 @@ type archive struct {
 	last     *trie.Tree // the last tree written, which it does not hold
 	oldest   atomic.Uint64
 	sequence pebblefs.Sequence
+	fs       vfs.FS
+	dir      string
 
 	mu sync.RWMutex // keeps readers from a closed database
 	db *pebble.DB
@@ -48,7 +51,8 @@ func openArchive(o Options) (*archive, error) {
 		o.halt(err)
 		o.Log.Error("the archive's disk has failed", "error", err)
 	}}
-	a, dir := new(archive), o.FS.PathJoin(o.Dir, "archive")
+	dir := o.FS.PathJoin(o.Dir, "archive")
+	a := &archive{fs: o.FS, dir: dir}
 	err := pebblefs.CheckWhole(dir, options)
 	if err == nil {
 		a.db, err = pebblefs.Open(dir, options, o.halt) // Pebble panics if it fails to change logs.
@@ -135,7 +139,10 @@ func (a *archive) add(states []state) error {
 		}
 		a.last = s.tree
 	}
-	return a.sequence.Commit(batch, pebble.Sync)
+	if err := a.sequence.Commit(batch, pebble.Sync); err != nil {
+		return err
+	}
+	return a.sequence.Pin(a.fs, a.dir, a.sequence.Last()) // The saved state will be above these heights, so no replay brings them back.
 }
 
 // read returns a reader of a height, or false if the archive lacks it.

@@ -2,11 +2,14 @@ package pebblefs
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A Sequence commits a database's batches so that the loss of any but the newest shows.
@@ -20,6 +23,9 @@ import (
 type Sequence struct {
 	mu   sync.Mutex
 	last uint64
+
+	pinning sync.Mutex
+	pinned  uint64 // by this run
 }
 
 // The database's own keys must not begin with sequencePrefix.
@@ -64,12 +70,75 @@ func (s *Sequence) Commit(b *pebble.Batch, options *pebble.WriteOptions) error {
 	return b.Commit(options)
 }
 
+// Last returns the number of the newest batch.
+func (s *Sequence) Last() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.last
+}
+
+// pinName stands in a note for the batches, as a manifest's name does for its bytes.
+const pinName = "batches"
+
+// Pin notes beside a database that its batches up to a number are synced, so that [CheckWhole] fails without them.
+// Pebble takes damage to its newest log for a torn end, and deletes all that follows.
+//
+// It does not wait for the disk. A power loss may bring back an earlier note, which is true too.
+func (s *Sequence) Pin(fs vfs.FS, dir string, synced uint64) error {
+	s.pinning.Lock()
+	defer s.pinning.Unlock()
+	path := func(n uint64) string { return notePath(fs, fs.PathJoin(dir, pinName), int64(n)) }
+	old, err := s.pinned, error(nil)
+	if old == 0 {
+		old, err = pinned(fs, dir)
+	}
+	switch {
+	case err != nil || synced <= old:
+		return err
+	case old > 0:
+		err = fs.Rename(path(old), path(synced))
+	default:
+		var note vfs.File
+		if note, err = fs.Create(path(synced), vfs.WriteCategoryUnspecified); err == nil {
+			err = note.Close()
+		}
+	}
+	if err == nil {
+		s.pinned = synced
+	}
+	return err
+}
+
+// pinned returns the number that [Sequence.Pin] has noted, or zero.
+func pinned(fs vfs.FS, dir string) (uint64, error) {
+	names, err := fs.List(dir)
+	if errors.Is(err, os.ErrNotExist) {
+		return 0, nil
+	}
+	return uint64(slices.Max(append(notedLengths(names, pinName), 0))), err
+}
+
 // CheckWhole is [Inspect] for a database that is written through a [Sequence], and also
 // reads that. It changes nothing, so that a file which is lost can still be put back.
 func CheckWhole(dir string, options *pebble.Options) error {
 	if err := Inspect(options.FS, dir); err != nil {
 		return err
 	}
+	var found Sequence
+	if err := found.read(dir, options); err != nil {
+		return err
+	}
+	synced, err := pinned(options.FS, dir)
+	if err == nil && found.last < synced {
+		return fmt.Errorf("%w: %d writes were synced, and only %d can be read, as when the newest .log file is damaged or missing. "+
+			"Put that back, or remove %s to go on without the rest for good",
+			ErrDamaged, synced, found.last, notePath(options.FS, options.FS.PathJoin(dir, pinName), int64(synced)))
+	}
+	return err
+}
+
+// read is [Sequence.Resume] for a database that is not open, and may not exist.
+func (s *Sequence) read(dir string, options *pebble.Options) error {
 	if found, err := pebble.Peek(dir, options.FS); err != nil || !found.Exists {
 		return nil //nolint:nilerr // Inspect has met any error but that of a missing directory.
 	}
@@ -81,5 +150,5 @@ func CheckWhole(dir string, options *pebble.Options) error {
 		return err
 	}
 	defer db.Close()
-	return new(Sequence).Resume(db)
+	return s.Resume(db)
 }

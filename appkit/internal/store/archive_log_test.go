@@ -1,0 +1,43 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/disktest"
+	"tidewater.example/megablock/internal/base/must"
+)
+
+func TestAnArchiveDoesNotOpenWithoutTheHeightsInItsNewestLog(t *testing.T) {
+	const last = 9
+	at := func(height format.Height) model { return model{"height": fmt.Sprint(height)} }
+	sound := vfs.NewCrashableMem()
+	options := optionsFor(sound, at(0))
+	options.Archive = true
+	s := open(t, options)
+	for height := range format.Height(last) {
+		commit(t, s, at(height+1))
+	}
+	must.Do(s.Close())
+	for damage, disk := range disktest.Damaged(sound, "store/archive") {
+		if options.FS = disk; !strings.HasSuffix(damage.Path, ".log") {
+			continue
+		}
+		before := disktest.Clone(disk)
+		a, err := openArchive(options)
+		if err != nil {
+			if gone := disktest.Gone(before, disk, "store/archive"); len(gone) > 0 {
+				t.Errorf("%v, and it has deleted %v", damage, gone)
+			}
+			continue
+		}
+		if _, found, err := a.read(last); !found {
+			t.Errorf("%v, and it opens without its last height: %v", damage, err)
+		}
+		must.Do(a.close())
+	}
+}
