@@ -1,8 +1,10 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -14,9 +16,10 @@ import (
 	"tidewater.example/megablock/internal/history/heights"
 )
 
-// claims has, by its key, the first height that each archive lacks.
+// claims has, by its key, the first height that each archive lacks, and zero for a follower that has said that it is none.
 //
-// Only the keys are stored. After a restart each claims everything, until it says how far it has come.
+// Only the keys are stored. After a restart each archive claims everything, until it says how far it has come.
+// So does a listed follower that the store has never heard, since its claim may have been on a disk that is gone.
 type claims struct {
 	saving sync.Mutex // held while from changes, and before mu
 
@@ -39,7 +42,8 @@ func (l Laggard) String() string {
 		return fmt.Sprintf("history outgrows its retention by %d heights that no archive has: run one and list it in mesh.followers, "+
 			"or make history.await_archive false to delete them for good", l.Heights)
 	}
-	return fmt.Sprintf("history outgrows its retention by %d heights that archive %s lacks: bring that back, or take it off mesh.followers", l.Heights, l.Archive)
+	return fmt.Sprintf("history outgrows its retention by %d heights that archive %s lacks: bring that back, or take it off mesh.followers "+
+		"(a follower counts as an archive until it has connected)", l.Heights, l.Archive)
 }
 
 func (c *claims) all() map[string]format.Height {
@@ -48,23 +52,67 @@ func (c *claims) all() map[string]format.Height {
 	return c.from
 }
 
-func (s *Store) loadClaims() error {
-	s.claims.from = map[string]format.Height{}
-	keys, err := s.db.get(archivesKey)
-	if errors.Is(err, pebble.ErrNotFound) {
+// listed is [Config.Followers].
+func (s *Store) listed() []string {
+	if s.followers == nil {
 		return nil
 	}
-	for archive := range strings.FieldsSeq(string(keys)) {
-		s.claims.from[archive] = 1
+	return s.followers()
+}
+
+// claimKeys has where the followers are stored that claim nothing after a restart, and those that claim from height 1.
+var claimKeys = [2][]byte{plainKey, archivesKey}
+
+func (s *Store) loadClaims() error {
+	s.claims.from = map[string]format.Height{}
+	for from, at := range claimKeys {
+		keys, err := s.db.get(at)
+		if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+			return err
+		}
+		for follower := range strings.FieldsSeq(string(keys)) {
+			s.claims.from[follower] = format.Height(from)
+		}
 	}
-	return err
+	return s.loadUnstarted()
+}
+
+// unstartedFile lies beside a store that was laid out with its followers, none of which has therefore run or claimed anything.
+const unstartedFile = "UNSTARTED"
+
+// loadUnstarted takes that file's word once, unless an earlier release has run beside it.
+func (s *Store) loadUnstarted() error {
+	path := s.db.fs.PathJoin(s.db.dir, unstartedFile)
+	if _, err := s.db.fs.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := s.db.fs.Remove(path); err != nil || s.last > 0 || len(s.claims.from) > 0 {
+		return err
+	}
+	for _, follower := range s.listed() {
+		s.claims.from[follower] = 0
+	}
+	return s.saveClaims(s.claims.from)
+}
+
+func (s *Store) saveClaims(claims map[string]format.Height) error {
+	var lists [len(claimKeys)][]string
+	for _, follower := range slices.Sorted(maps.Keys(claims)) {
+		from := min(claims[follower], 1)
+		lists[from] = append(lists[from], follower)
+	}
+	return errors.Join(s.db.commit(func(b *pebble.Batch) {
+		for from, at := range claimKeys {
+			set(b, at, []byte(strings.Join(lists[from], " ")))
+		}
+	}), s.db.sync())
 }
 
 // Claim keeps the heights from a given one on for an archive, which is an index in [Config.Followers].
 // That holds whatever the retention, across restarts, and for as long as it is listed.
 // It replaces the archive's earlier claim, and zero says that the follower is no archive.
 func (s *Store) Claim(follower int, from format.Height) error {
-	listed := s.followers()
+	listed := s.listed()
 	if unlisted := follower >= len(listed) || listed[follower] == ""; unlisted && from == 0 {
 		return nil
 	} else if unlisted {
@@ -74,12 +122,9 @@ func (s *Store) Claim(follower int, from format.Height) error {
 	defer s.claims.saving.Unlock()
 	before := s.claims.all()
 	next := maps.Clone(before)
-	if next[listed[follower]] = from; from == 0 {
-		delete(next, listed[follower])
-	}
-	if len(next) != len(before) {
-		keys := strings.Join(slices.Sorted(maps.Keys(next)), " ")
-		if err := errors.Join(s.db.commit(func(b *pebble.Batch) { set(b, archivesKey, []byte(keys)) }), s.db.sync()); err != nil {
+	next[listed[follower]] = from
+	if old, heard := before[listed[follower]]; !heard || (old == 0) != (from == 0) {
+		if err := s.saveClaims(next); err != nil {
 			return err
 		}
 	}
@@ -91,7 +136,7 @@ func (s *Store) Claim(follower int, from format.Height) error {
 
 // OtherArchives returns the archives beside a follower, or none unless that is listed. All are indexes in [Config.Followers].
 func (s *Store) OtherArchives(follower int) (archives []int) {
-	listed, claims := s.followers(), s.claims.all()
+	listed, claims := s.listed(), s.claims.all()
 	if follower < 0 || follower >= len(listed) || listed[follower] == "" {
 		return nil
 	}
@@ -103,16 +148,43 @@ func (s *Store) OtherArchives(follower int) (archives []int) {
 	return archives
 }
 
+// A claim is the first height that an archive lacks, of those from [Store.First] on.
+type claim struct {
+	archive string
+	from    format.Height
+}
+
+// claimsInForce returns one for each listed follower that is or may be an archive, or else for the one that is awaited.
+func (s *Store) claimsInForce() (list []claim) {
+	claims := s.claims.all()
+	for _, key := range s.listed() {
+		if from, heard := claims[key]; key != "" && (from > 0 || !heard) {
+			list = append(list, claim{key, max(from, 1)})
+		}
+	}
+	if len(list) == 0 && s.awaitArchive {
+		return []claim{{noArchive, 1}}
+	}
+	return list
+}
+
+// claimed returns the heights that pruning would spare for an archive, if the store held them.
+func (s *Store) claimed(held extent) (all heights.Set) {
+	for _, c := range s.claimsInForce() {
+		if c.from <= held.first() { // It says nothing of those below.
+			return heights.From(1)
+		}
+		all = all.Plus(heights.From(c.from))
+	}
+	return all
+}
+
 // lastUnclaimed returns the newest height up to doomed that every listed archive has, and those that lack any.
 func (s *Store) lastUnclaimed(held extent, doomed format.Height) (unclaimed format.Height, laggards []Laggard) {
-	unclaimed, claims := doomed, s.claims.all()
-	archives := slices.DeleteFunc(slices.Clone(s.followers()), func(key string) bool { return claims[key] == 0 })
-	if len(archives) == 0 && s.awaitArchive {
-		archives = []string{noArchive}
-	}
-	for _, archive := range archives {
-		if from := max(claims[archive], held.first()); from <= doomed {
-			unclaimed, laggards = min(unclaimed, from-1), append(laggards, Laggard{archive, doomed - from + 1})
+	unclaimed = doomed
+	for _, c := range s.claimsInForce() {
+		if from := max(c.from, held.first()); from <= doomed {
+			unclaimed, laggards = min(unclaimed, from-1), append(laggards, Laggard{c.archive, doomed - from + 1})
 		}
 	}
 	return unclaimed, laggards
@@ -156,11 +228,16 @@ type Holdings struct {
 }
 
 // Holdings syncs the store, and returns what it can therefore do without a peer's copy of.
+// That is no height which is or may be damaged, nor one whose results an application has yet to make: it may never.
 func (s *Store) Holdings() (Holdings, error) {
 	s.mu.RLock()
 	h := Holdings{s.extent, slices.Clone(s.marks[:s.parts()])}
 	s.mu.RUnlock()
-	return h, s.Sync()
+	h.lacking = h.lacking.Plus(heights.Above(0, s.unscrubbed())).Plus(s.Damaged())
+	for part, m := range h.marks {
+		h.lacking = h.lacking.Plus(heights.Above(max(s.late[part].complete(), m.checked, h.oldest()-1), h.last))
+	}
+	return h, cmp.Or(s.Sync(), s.db.pin())
 }
 
 // FirstLacking returns the first height that is still needed of a peer, given its [Store.First] and

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/history/heights"
+	"tidewater.example/megablock/internal/lane/batchlog"
 )
 
 // Damaged returns the heights of which the disk has lost data. They are wanted until they read again, or are pruned.
@@ -27,6 +28,16 @@ func (s *Store) loadDamaged() error {
 		return codec.List(r, math.MaxInt32, 1, "heights", func(r *codec.Reader) format.Height { return format.Height(r.Uint()) })
 	})
 	return err
+}
+
+// NoteLoss reports whether the error of a read means that the logs have lost data of a height that is kept.
+// That height is then among the [Store.Damaged].
+func (s *Store) NoteLoss(height format.Height, err error) bool {
+	if !errors.Is(err, batchlog.ErrNotFound) || errors.Is(err, batchlog.ErrUnreadable) || !s.Keeps(height) {
+		return false
+	}
+	_ = s.SetDamaged(height, true) // A failed write fails the store, which Run reports.
+	return true
 }
 
 // SetDamaged durably notes whether a height is among the [Store.Damaged].

@@ -50,6 +50,8 @@ func (l Logs) Put(entries ...batchlog.Entry) error { return l.late.Put(entries..
 // whoever finds an entry there does not put it again.
 func (l Logs) Sync() error { return errors.Join(l.live.Sync(), l.late.Sync(), l.spared.Sync()) }
 
+func (l Logs) suspect() bool { return l.live.Suspect() || l.late.Suspect() || l.spared.Suspect() }
+
 func (l Logs) size() int64 { return l.live.Size() + l.late.Size() + l.spared.Size() }
 
 func (l Logs) prune(below format.Height) error {

@@ -1,10 +1,15 @@
 package history
 
 import (
+	"encoding/json"
+	"errors"
 	"math"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history/heights"
 )
 
@@ -21,8 +26,11 @@ const maxStretches = 256
 // Wants is what the store should keep, less what it holds. It follows from the layout
 // alone, so a want ends only when it is held or leaves the retention.
 type Wants struct {
-	// Blocks go to [Store.Extend]. The retention has room for them, or an application has yet to run them.
+	// Blocks go to [Store.Extend]. The retention has room for them, an application has yet to run them, or they are Claimed.
 	Blocks heights.Set
+	// Claimed are those of Blocks that are wanted only because an archive may lack them. Other validators keep them
+	// for that reason, and their disks may be replaced next. What only an archive has need not come back.
+	Claimed heights.Set
 	// Results are held but for some results. Those go to [Store.AddResults], and then [Store.Reclaim] is told.
 	Results heights.Set
 	// Tight means that a range of Blocks may be filled only from its top, since pruning would
@@ -59,11 +67,13 @@ func (s *Store) Wants() (Wants, error) {
 	}
 	newest := func(count format.Height) heights.Set { return heights.Above(base-min(count, base), base) }
 	w.Blocks = heights.Of(gaps.Top()).Within(newest(max(room, s.owed(held.layout))))
-	w.NoSpace, w.Crowded = len(w.Blocks) > 0 && room == 0 && s.nearlyFull(), len(held.stretches) >= maxStretches
 	bound := s.retention.Bytes
 	if w.Tight = room == 0 || bound > 0 && s.lastingSize() > bound-2*bound/pruneSteps; !w.Tight {
 		w.Blocks = w.Blocks.Plus(gaps.Within(newest(room)).Within(heights.From(held.holeTop + 1)))
 	}
+	w.Claimed = gaps.Within(s.claimed(held)).Within(heights.From(held.holeTop + 1)).Minus(w.Blocks)
+	w.Blocks = w.Blocks.Plus(w.Claimed)
+	w.NoSpace, w.Crowded = len(w.Blocks) > 0 && room == 0 && s.nearlyFull(), len(held.stretches) >= maxStretches
 	return w, nil
 }
 
@@ -90,6 +100,33 @@ func (s *Store) Reopen(height format.Height) error {
 	}
 	next.short = true
 	return s.move(next)
+}
+
+// adoptRetention makes a gap of what has been pruned, if the retention may cover more than in the last run.
+func (s *Store) adoptRetention() error {
+	var last Retention // A store that names none is taken to be unchanged, unless it keeps everything.
+	stored, err := s.db.get(retentionKey)
+	if err == nil {
+		err = json.Unmarshal(stored, &last)
+	}
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		return err
+	}
+	next, all := s.layout, s.retention == Retention{}
+	if all || stored != nil && (s.retention.Bytes > last.Bytes || s.retention.Age > last.Age) {
+		next.short = next.short || next.first() > 1
+	}
+	if all {
+		next.holeTop = 0
+	}
+	if last == s.retention && next.short == s.short && next.holeTop == s.holeTop {
+		return nil
+	}
+	s.layout = next
+	return s.db.commit(func(b *pebble.Batch) {
+		next.write(b)
+		set(b, retentionKey, must.Get(json.Marshal(s.retention)))
+	})
 }
 
 // nearlyFull reports whether the disk is too full for heights beyond the retention. It

@@ -106,7 +106,7 @@ func (s *Source) plannedHold() format.Height {
 	return max(height, last)
 }
 
-// survey asks for inventories while anything is wanted, held or claimed. A node that is whole and current asks for none.
+// survey asks for inventories while anything is wanted, held or claimed. A validator that is whole and current asks for none.
 func (b *backfill) survey(ctx context.Context, calls *sync.WaitGroup, w plan.Wants) error {
 	hold, archive := b.source.plannedHold(), b.source.config.Archive
 	holdings := sync.OnceValues(b.history.Holdings)
@@ -120,13 +120,14 @@ func (b *backfill) survey(ctx context.Context, calls *sync.WaitGroup, w plan.Wan
 		if up && !e.connected { // It may have come back with another disk.
 			e.sent, e.took = time.Time{}, 0
 		}
-		claims := b.isFollower && int(peer) < b.book.Slots() && (archive || !e.claimed)
-		every, pleads := haveEvery, claims || hold > 0 || e.held
+		// A follower that is no archive says so now and then, since a validator with a new disk prunes nothing until it has.
+		claims := b.isFollower && int(peer) < b.book.Slots()
+		every, pleads := haveEvery, claims && (archive || !e.claimed) || hold > 0 || e.held
 		if !pleads && !b.planner.Stale(w, peer) {
 			every *= haveRest
 		}
 		q, known := request{kind: kindHave, height: last + 1, circle: circle{patient: true}}, e.last
-		asks := up && (!w.Empty() || pleads) && e.due(every, hold > 0)
+		asks := up && (!w.Empty() || pleads || claims) && e.due(every, hold > 0)
 		if e.connected = up; asks {
 			if hold > 0 || e.held {
 				q.pleas.hold = hold + 1

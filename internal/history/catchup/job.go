@@ -100,7 +100,7 @@ func (j *job) reclaim(ctx context.Context) error {
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil || j.Class == plan.Skipped {
+	if err := group.Wait(); err != nil || j.Class != plan.Results {
 		return err
 	}
 	return j.history.Reclaim(j.wants, heights.Of(j.Range).Minus(j.unserved))

@@ -49,7 +49,7 @@ func (s *Source) seekDamaged(ctx context.Context, height format.Height) error {
 		err := late.fetchAgain(seeking, height)
 		own := s.readData(height)
 		if own == nil {
-			return nil
+			return s.history.SetDamaged(height, false)
 		} else if seeking.Err() != nil {
 			return fmt.Errorf("%w, or fail to supply it: %w", errGone, err)
 		} else if !errors.Is(err, errGone) {

@@ -62,6 +62,7 @@ type Log struct {
 	dir     string
 	options Options
 	metrics *metrics
+	suspect bool
 	lastHit atomic.Pointer[file] // readers of history go through the files in order
 	attend  wait.Bell            // the active file is full or spent, or the log has failed
 
@@ -120,6 +121,13 @@ func openLog(dir string, options Options) (*Log, error) {
 	}
 	return l, nil
 }
+
+// Suspect reports whether the log may have lost entries before it was opened: a file was missing or
+// cut short, or had bytes that are in no record. So it is for a new log, and often after a power loss.
+func (l *Log) Suspect() bool { return l.suspect }
+
+// CountDamage counts in the metrics an entry that its owner knows to be lost.
+func (l *Log) CountDamage() { l.metrics.damaged.Inc() }
 
 // Run starts a new file whenever one is full. It returns nil when ctx ends, and
 // an error as soon as the log fails, upon which the node must stop.

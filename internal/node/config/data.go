@@ -26,6 +26,9 @@ func (d Data) Activity() string { return d.path("activity") }
 // ArchiveMark returns the file that keeps an archive's history from being pruned.
 func (d Data) ArchiveMark() string { return d.path("history/ARCHIVE") }
 
+// UnstartedMark returns the file that tells a validator's first start that no listed follower has ever run.
+func (d Data) UnstartedMark() string { return d.path("history/UNSTARTED") }
+
 // FullMark returns the file in which a node that stops for a full disk notes the room that it left.
 func (d Data) FullMark() string { return d.path("history/FULL") }
 

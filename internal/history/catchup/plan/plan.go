@@ -27,6 +27,7 @@ type Class uint8
 const (
 	Damaged Class = iota // the disk has lost data of the height, which any peer may have
 	Skipped              // an application has passed over it, and its receipts are awaited
+	Late                 // an application is down or far behind, and has yet to make its results
 	Results              // it is held but for some results, which count as pruned meanwhile
 	Blocks
 	classes
@@ -38,6 +39,17 @@ type Wants struct {
 	// Anchored means that a range of Blocks can be filled only from its top.
 	// Crowded means the same, but for [startsEach] places at which each peer may begin.
 	Anchored, Crowded bool
+	// Claimed are the Blocks that are sought only among the validators, which are the peers below Validators.
+	Claimed    heights.Set
+	Validators int
+}
+
+// of returns what is wanted of one peer.
+func (w Wants) of(id mesh.Peer) Wants {
+	if int(id) >= w.Validators {
+		w.Sets[Blocks] = w.Sets[Blocks].Minus(w.Claimed)
+	}
+	return w
 }
 
 // Empty reports whether nothing is wanted.
@@ -143,7 +155,7 @@ func (p *Planner) Next(now time.Time, w Wants, free []mesh.Peer, most format.Hei
 	var missed int
 	for _, id := range free {
 		from := p.peer(id)
-		next, ok := from.next(now, w)
+		next, ok := from.next(now, w.of(id))
 		if ok && (!found || slices.Compare([]int{from.missed, int(next.Class), -int(next.Last)}, []int{missed, int(job.Class), -int(job.Last)}) < 0) {
 			job, missed, found = next, from.missed, true
 		}
@@ -154,7 +166,7 @@ func (p *Planner) Next(now time.Time, w Wants, free []mesh.Peer, most format.Hei
 	job.starts = w.Crowded && job.Class == Blocks && w.Sets[Blocks].Has(job.Last+1)
 	job.Base = max(job.Base, job.Last-min(most, job.Last))
 	for _, id := range free {
-		if found && p.peer(id).untried(w, job.Class).Has(job.Last) {
+		if found && p.peer(id).untried(w.of(id), job.Class).Has(job.Last) {
 			job.Members = append(job.Members, id)
 		}
 	}
@@ -197,7 +209,7 @@ func (p *Planner) Open(w Wants, id mesh.Peer) (open Wants, failing bool) {
 		if class == Damaged {
 			has = heights.From(1)
 		}
-		open.Sets[class] = w.offers(class, has).Minus(from.declined[class])
+		open.Sets[class] = w.of(id).offers(class, has).Minus(from.declined[class])
 	}
 	return open, from.failing
 }
