@@ -25,6 +25,7 @@ type claims struct {
 
 	mu       sync.Mutex
 	from     map[string]format.Height // never changed in place
+	gaps     map[string]heights.Set   // see [Holdings.Gaps]
 	laggards []Laggard                // at the last pruning
 }
 
@@ -64,7 +65,7 @@ func (s *Store) listed() []string {
 var claimKeys = [2][]byte{plainKey, archivesKey}
 
 func (s *Store) loadClaims() error {
-	s.claims.from = map[string]format.Height{}
+	s.claims.from, s.claims.gaps = map[string]format.Height{}, map[string]heights.Set{}
 	for from, at := range claimKeys {
 		keys, err := s.db.get(at)
 		if err != nil && !errors.Is(err, pebble.ErrNotFound) {
@@ -111,7 +112,9 @@ func (s *Store) saveClaims(claims map[string]format.Height) error {
 // Claim keeps the heights from a given one on for an archive, which is an index in [Config.Followers].
 // That holds whatever the retention, across restarts, and for as long as it is listed.
 // It replaces the archive's earlier claim, and zero says that the follower is no archive.
-func (s *Store) Claim(follower int, from format.Height) error {
+//
+// That height goes by the [Store.First] that the archive last heard. A backfill or an older disk may lower that, so its gaps are kept too.
+func (s *Store) Claim(follower int, from format.Height, gaps ...heights.Range) error {
 	listed := s.listed()
 	if unlisted := follower >= len(listed) || listed[follower] == ""; unlisted && from == 0 {
 		return nil
@@ -130,7 +133,7 @@ func (s *Store) Claim(follower int, from format.Height) error {
 	}
 	s.claims.mu.Lock()
 	defer s.claims.mu.Unlock()
-	s.claims.from = next
+	s.claims.from, s.claims.gaps[listed[follower]] = next, gaps
 	return nil
 }
 
@@ -148,33 +151,37 @@ func (s *Store) OtherArchives(follower int) (archives []int) {
 	return archives
 }
 
-// A claim is the first height that an archive lacks, of those from [Store.First] on.
+// A claim is the heights that one archive may lack.
 type claim struct {
 	archive string
-	from    format.Height
+	heights heights.Set
 }
 
-// claimsInForce returns one for each listed follower that is or may be an archive, or else for the one that is awaited.
+// claimsInForce returns one for each listed follower that is or may be an archive, or for the one that is awaited until any has claimed.
 func (s *Store) claimsInForce() (list []claim) {
-	claims := s.claims.all()
-	for _, key := range s.listed() {
-		if from, heard := claims[key]; key != "" && (from > 0 || !heard) {
-			list = append(list, claim{key, max(from, 1)})
+	listed := s.listed()
+	s.claims.mu.Lock()
+	defer s.claims.mu.Unlock()
+	for _, key := range listed {
+		if mayBeArchive(s.claims.from, key) {
+			list = append(list, claim{key, heights.From(s.claims.from[key]).Plus(s.claims.gaps[key])})
 		}
 	}
-	if len(list) == 0 && s.awaitArchive {
-		return []claim{{noArchive, 1}}
+	if s.awaitArchive && !slices.ContainsFunc(list, func(c claim) bool { return s.claims.from[c.archive] > 0 }) {
+		return []claim{{noArchive, heights.From(1)}}
 	}
 	return list
 }
 
+func mayBeArchive(claims map[string]format.Height, key string) bool {
+	from, heard := claims[key]
+	return key != "" && (from > 0 || !heard)
+}
+
 // claimed returns the heights that pruning would spare for an archive, if the store held them.
-func (s *Store) claimed(held extent) (all heights.Set) {
+func (s *Store) claimed() (all heights.Set) {
 	for _, c := range s.claimsInForce() {
-		if c.from <= held.first() { // It says nothing of those below.
-			return heights.From(1)
-		}
-		all = all.Plus(heights.From(c.from))
+		all = all.Plus(c.heights)
 	}
 	return all
 }
@@ -183,7 +190,7 @@ func (s *Store) claimed(held extent) (all heights.Set) {
 func (s *Store) lastUnclaimed(held extent, doomed format.Height) (unclaimed format.Height, laggards []Laggard) {
 	unclaimed = doomed
 	for _, c := range s.claimsInForce() {
-		if from := max(c.from, held.first()); from <= doomed {
+		if from := c.heights.Within(held.blocks())[0].Base + 1; from <= doomed { // Neither set has an end.
 			unclaimed, laggards = min(unclaimed, from-1), append(laggards, Laggard{c.archive, doomed - from + 1})
 		}
 	}
@@ -249,4 +256,9 @@ func (h Holdings) FirstLacking(first, oldest format.Height) format.Height {
 	}
 	held := h.blocks().Minus(heights.From(h.last + 1)).Minus(results.Within(heights.From(oldest)))
 	return heights.From(first).Minus(held)[0].Base + 1
+}
+
+// Gaps returns the heights whose megablocks it lacks, now and to come.
+func (h Holdings) Gaps() heights.Set {
+	return heights.From(1).Minus(h.blocks()).Plus(heights.From(h.last + 1))
 }

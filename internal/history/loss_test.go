@@ -144,3 +144,19 @@ func TestALargerRetentionWantsWhatASmallerOnePruned(t *testing.T) {
 		}
 	}
 }
+
+// The archive has made its claim for a later first height, which a backfill or an older disk has lowered since.
+func TestAStaleClaimStillCoversTheArchivesGaps(t *testing.T) {
+	g := historytest.Genesis(4, 3, window)
+	chain, f := historytest.NewChain(g), open(t, g, vfs.NewMem(), Retention{Age: time.Second})
+	f.followers = func() []string { return []string{"archive"} }
+	for chain.Height() < 2*minHeights {
+		f.add(chain.Next(nil))
+	}
+	f.Retain(chain.Height())
+	archive := Holdings{extent: extent{layout: layout{stretches: []stretch{{0, 10}, {50, growing}}}, last: 100}}
+	f.check(f.Claim(0, archive.FirstLacking(60, 60), archive.Gaps()...))
+	if f.check(f.Prune()); f.Base() != 10 || !f.claimed().Has(50) || f.claimed().Has(51) {
+		t.Errorf("history starts above %d, and keeps %v for the archive", f.Base(), f.claimed())
+	}
+}

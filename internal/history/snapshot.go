@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -103,7 +104,7 @@ func (s *Store) Install(snapshot Snapshot) error {
 func (s *Store) writeSnapshot(b *pebble.Batch, snapshot Snapshot, dataBytes map[format.Height]int, seen int64) {
 	for height, past := range snapshot {
 		held, err := s.summary(height)
-		if err == nil && len(held.batches) >= len(past.Batches) {
+		if err == nil && len(held.batches) >= len(past.Batches) || errors.Is(err, order.ErrUnreadable) { // Only a whole height fails so.
 			continue
 		}
 		record, summary := past.Record.Encode(), past.summary(seen)

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history/heights"
 )
 
@@ -71,7 +70,7 @@ func (s *Store) Wants() (Wants, error) {
 	if w.Tight = room == 0 || bound > 0 && s.lastingSize() > bound-2*bound/pruneSteps; !w.Tight {
 		w.Blocks = w.Blocks.Plus(gaps.Within(newest(room)).Within(heights.From(held.holeTop + 1)))
 	}
-	w.Claimed = gaps.Within(s.claimed(held)).Within(heights.From(held.holeTop + 1)).Minus(w.Blocks)
+	w.Claimed = gaps.Within(s.claimed()).Within(heights.From(held.holeTop + 1)).Minus(w.Blocks)
 	w.Blocks = w.Blocks.Plus(w.Claimed)
 	w.NoSpace, w.Crowded = len(w.Blocks) > 0 && room == 0 && s.nearlyFull(), len(held.stretches) >= maxStretches
 	return w, nil
@@ -122,10 +121,13 @@ func (s *Store) adoptRetention() error {
 	if last == s.retention && next.short == s.short && next.holeTop == s.holeTop {
 		return nil
 	}
+	if stored, err = json.Marshal(s.retention); err != nil {
+		return err
+	}
 	s.layout = next
 	return s.db.commit(func(b *pebble.Batch) {
 		next.write(b)
-		set(b, retentionKey, must.Get(json.Marshal(s.retention)))
+		set(b, retentionKey, stored)
 	})
 }
 

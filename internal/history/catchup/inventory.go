@@ -32,7 +32,16 @@ type inventory struct {
 
 func (i inventory) encode() []byte {
 	b := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, i.volume), i.first), i.oldest)
-	return codec.AppendList(b, i.blocks[max(len(i.blocks)-maxListed, 0):], heights.Range.Append)
+	return appendRanges(b, i.blocks)
+}
+
+// appendRanges encodes the newest maxListed ranges of a set.
+func appendRanges(b []byte, s heights.Set) []byte {
+	return codec.AppendList(b, s[max(len(s)-maxListed, 0):], heights.Range.Append)
+}
+
+func readRanges(r *codec.Reader) heights.Set {
+	return heights.Of(codec.List(r, maxListed, 2, "ranges", heights.ReadRange)...)
 }
 
 func parseInventory(b []byte) (inventory, error) {
@@ -40,7 +49,7 @@ func parseInventory(b []byte) (inventory, error) {
 		return inventory{}, nil
 	}
 	return codec.Parse(b, func(r *codec.Reader) inventory {
-		return inventory{r.Int(math.MaxInt, "volume"), format.Height(r.Uint()), format.Height(r.Uint()), heights.Of(codec.List(r, maxListed, 2, "ranges", heights.ReadRange)...)}
+		return inventory{r.Int(math.MaxInt, "volume"), format.Height(r.Uint()), format.Height(r.Uint()), readRanges(r)}
 	})
 }
 
@@ -64,7 +73,7 @@ func (s *server) have(ctx context.Context, from mesh.Peer, q request) (reply pag
 		if q.pleas.claim > 0 && int(from) < s.validators {
 			err = errors.New("a validator may not claim heights")
 		} else if q.pleas.claim > 0 {
-			err = s.history.Claim(int(from)-s.validators, q.pleas.claim-1)
+			err = s.history.Claim(int(from)-s.validators, q.pleas.claim-1, q.gaps...)
 		}
 		return requestCost
 	})
@@ -118,7 +127,7 @@ func (b *backfill) survey(ctx context.Context, calls *sync.WaitGroup, w plan.Wan
 		}
 		e, up := b.exchanges[peer], b.peers.network.Up(peer)
 		if up && !e.connected { // It may have come back with another disk.
-			e.sent, e.took = time.Time{}, 0
+			e.sent, e.took, e.last = time.Time{}, 0, inventory{}
 		}
 		// A follower that is no archive says so now and then, since a validator with a new disk prunes nothing until it has.
 		claims := b.isFollower && int(peer) < b.book.Slots()
@@ -147,6 +156,7 @@ func (b *backfill) survey(ctx context.Context, calls *sync.WaitGroup, w plan.Wan
 				return err
 			}
 			q.pleas.claim += held.FirstLacking(known.first, known.oldest)
+			q.gaps = held.Gaps()
 		}
 		calls.Go(func() { b.hear(ctx, peer, e, q) })
 	}
