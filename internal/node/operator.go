@@ -41,7 +41,7 @@ func (n *node) addKeeper(executor *execute.Executor, lanes *lane.Lanes) {
 	if !n.isValidator() {
 		return
 	}
-	c := keeper.Config{Book: n.history.Book(), Executor: executor, Submit: lanes.Submit, NodeKey: n.keyInForce, Time: func() int64 {
+	c := keeper.Config{Book: n.history.Book(), Executor: executor, Submit: lanes.Submit, NodeKey: n.keyInForce, Log: n.log, Time: func() int64 {
 		_, milliseconds := n.history.Last()
 		return milliseconds
 	}}

@@ -4,8 +4,20 @@ import (
 	"tidewater.example/megablock/appkit/internal/trie"
 )
 
-// leastCacheBytes holds the pages of two full heights, from when they are read ahead until they are sealed.
-const leastCacheBytes = 64 << 20
+const (
+	// fullCacheBytes holds the pages of two full heights, from when they are read ahead until they are sealed.
+	fullCacheBytes  = 64 << 20
+	leastCacheBytes = 4 << 20
+)
+
+// cacheBytes returns the room for pages beside a state that may take so much memory, or any if that is zero.
+// The collector's headroom triples it.
+func cacheBytes(memory int64) int {
+	if memory == 0 {
+		return fullCacheBytes
+	}
+	return int(max(memory/8, min(memory/6, fullCacheBytes), leastCacheBytes))
+}
 
 // A builder makes a forest from the tips of a state, in the order of their paths: from a genesis, a snapshot
 // or the saved state. A shard that is too large for its share of the memory goes straight into
@@ -22,7 +34,7 @@ type builder struct {
 }
 
 func newBuilder(files *pageFiles, memory int64, failed func(error)) *builder {
-	return &builder{restorer: trie.Restore(int(max(memory/8, leastCacheBytes)), failed), files: files, share: (wholeMemory(memory) + trie.Shards - 1) / trie.Shards}
+	return &builder{restorer: trie.Restore(cacheBytes(memory), failed), files: files, share: (wholeMemory(memory) + trie.Shards - 1) / trie.Shards}
 }
 
 // resume opens the files of a saved state, before its tips are added.

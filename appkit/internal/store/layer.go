@@ -28,6 +28,7 @@ type layer struct {
 	// restoring its one slot.
 	slots []slot
 	keys  int
+	stale int // the bytes of the writes that are overridden
 }
 
 // A write gives a key a value, or deletes it if the value is empty.
@@ -39,6 +40,8 @@ type write struct {
 	keyBytes   uint16
 	overridden bool
 }
+
+func (w *write) bytes() int { return int(w.keyBytes) + int(w.valueBytes) }
 
 // A position is an index in a log plus one, or zero for none.
 type position uint32
@@ -133,6 +136,7 @@ func (l *layer) add(hash uint32, key, value []byte) {
 	s := l.slotOf(hash, key)
 	if s.latest != 0 {
 		l.log[s.latest-1].overridden = true
+		l.stale += l.log[s.latest-1].bytes()
 	} else {
 		l.keys++
 	}
@@ -157,6 +161,7 @@ func (l *layer) truncate(n int) {
 		l.slotWith(w.hash, position(len(l.log))).latest = w.previous
 		if w.previous != 0 {
 			l.log[w.previous-1].overridden = false
+			l.stale -= l.log[w.previous-1].bytes()
 		} else {
 			l.keys--
 		}
@@ -209,11 +214,11 @@ func (s stack) push(l *layer) stack {
 	return append(s[:from:from], s[from:].merge())
 }
 
-// size returns the number of keys, counted once in each layer, and about their bytes.
+// size returns the number of keys, counted once in each layer, and their bytes.
 func (s stack) size() (keys, bytes int) {
 	for _, l := range s {
 		keys += l.keys
-		bytes += l.keys * (len(l.data)/max(len(l.log), 1) + 1)
+		bytes += len(l.data) - l.stale
 	}
 	return keys, bytes
 }

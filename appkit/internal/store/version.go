@@ -123,7 +123,7 @@ func (s *Store) Begin(id protocol.Version, rewind, writes int) (*Draft, error) {
 		s.mu.Unlock()
 		return nil, err
 	}
-	if rewind < 0 || rewind >= len(v.marks) {
+	if rewind < 0 || rewind >= len(v.marks) || v.marks[len(v.marks)-1-rewind].writes == squashed {
 		defer s.mu.Unlock()
 		defer v.release()
 		return nil, fmt.Errorf("%w: %d has no %d items to rewind", protocol.ErrUnknownVersion, id, rewind)

@@ -278,6 +278,9 @@ func checkUndo(t *trial) {
 func checkRewind(t *trial) {
 	a := t.startUndoer()
 	items := slices.Repeat(t.items(), 2)
+	for i := range items {
+		items[i].Single = false // A node rewinds only bundles.
+	}
 	whole := a.execute(t.request(a.began.Version, 1, items))
 	prefix := func(n int) protocol.ExecuteResponse { return a.execute(t.request(a.began.Version, 1, items[:n])) }
 	for _, n := range []int{0, 1, len(items) - 1} {

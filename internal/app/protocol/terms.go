@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -21,16 +22,33 @@ func (t *Terms) at(height format.Height) genesis.Tenant {
 	return t.Book.At(height).Tenant(t.Part)
 }
 
-// complete says from which height a program can run, if it has dropped some rules. No operator need know that.
+// complete adds what only the charters can tell of a program.
 func (t *Terms) complete(info *Info) {
-	if t == nil || info.OldestRules == 0 {
-		return
+	if t != nil {
+		info.RulesFrom, info.Usage.Limit = max(info.RulesFrom, t.firstHeightFor(info.OldestRules)), t.limitAt(info.Height+1, info.Usage.Limit)
 	}
-	first, given := t.Book.FirstWith(t.Part, info.OldestRules)
-	if !given {
-		first = math.MaxInt64
+}
+
+// firstHeightFor returns the first height that a program with no older rules can run, or zero if it can run all.
+func (t *Terms) firstHeightFor(rules uint64) format.Height {
+	switch first, given := t.Book.FirstWith(t.Part, rules); {
+	case !given:
+		return math.MaxInt64
+	case rules == 0 || first == t.Book.Absent(t.Part)+1: // The application was added with them.
+		return 0
+	default:
+		return first
 	}
-	info.RulesFrom = max(info.RulesFrom, first)
+}
+
+// limitAt returns the limit of the state at a height, given the one under the application's first max_growth.
+func (t *Terms) limitAt(height format.Height, first uint64) uint64 {
+	tenant := t.at(height)
+	if first == 0 || tenant.Rules == 0 || tenant.MaxGrowth == 0 {
+		return first
+	}
+	growth := cmp.Or(t.Book.Network().Applications[t.Part].MaxGrowth, genesis.DefaultMaxGrowth)
+	return first - min(first, growth) + tenant.MaxGrowth
 }
 
 // limit sets the bounds on growth. Until then an item's LegGrowth is what its transaction has bought.

@@ -7,6 +7,7 @@ package keeper
 import (
 	"context"
 	"crypto/ed25519"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,8 @@ const (
 	// schemaLife is how long a program is taken to have work that falls due, or to have none.
 	schemaLife   = 10 * time.Second
 	queryTimeout = time.Second
+	// stuckStalls is after how many sendings without a step the log first says so.
+	stuckStalls = 4
 )
 
 // An Executor follows the chain. See execute.Executor.
@@ -44,6 +47,7 @@ type Config struct {
 	Time     func() int64 // the chain's, in Unix milliseconds
 	Submit   func(ctx context.Context, txs []*format.Tx) []error
 	NodeKey  func() ed25519.PrivateKey // the validator's that is in force
+	Log      *slog.Logger
 }
 
 // An application is what a keeper knows of one.
@@ -54,6 +58,8 @@ type application struct {
 	answer string // to the query, when it last sent
 	sent   format.Height
 	legs   int // how many that were
+
+	stalls int // sendings in a row that made no step
 }
 
 // Run looks for due work at each height of the validator's turns, until ctx ends.
@@ -68,7 +74,7 @@ func Run(ctx context.Context, c Config) {
 		}
 		var asking sync.WaitGroup
 		for part, tenant := range charter.Applications[:min(len(charter.Applications), len(applications))] {
-			if a := &applications[part]; !tenant.SinglesOnly && (a.hasAgenda || time.Since(a.described) > schemaLife) {
+			if a := &applications[part]; a.hasAgenda || time.Since(a.described) > schemaLife {
 				asking.Go(func() { c.tend(ctx, a, format.Part(part), tenant.Name, height) })
 			}
 		}
@@ -95,10 +101,22 @@ func (c Config) tend(ctx context.Context, a *application, part format.Part, name
 	g := c.Book.Genesis()
 	for i := range a.observe(response.Value, height) {
 		draft := format.Draft{Genesis: g.Hash(), Salt: uint64(i), Expiry: height + min(g.Window, patience), Legs: []format.Leg{{App: name, Call: call}}}
-		if tx, err := draft.Sign(c.NodeKey()); err == nil && c.Executor.Admit([]*format.Tx{tx})[0] == nil {
-			c.Submit(ctx, []*format.Tx{tx}) // What is lost is sent again.
+		if err := c.send(ctx, draft); a.stalls >= stuckStalls && a.stalls&(a.stalls-1) == 0 {
+			c.Log.Warn("work is due and makes no steps: see the receipts of due in the application's history, and that this node key has credit",
+				"application", name, "node_key", format.AddressOf(c.NodeKey()).Checksummed(), "tries", a.stalls, "refusal", err)
 		}
 	}
+}
+
+func (c Config) send(ctx context.Context, draft format.Draft) error {
+	tx, err := draft.Sign(c.NodeKey())
+	if err != nil {
+		return err
+	}
+	if err := c.Executor.Admit([]*format.Tx{tx})[0]; err != nil {
+		return err
+	}
+	return c.Submit(ctx, []*format.Tx{tx})[0]
 }
 
 // observe returns how many legs to send, given the answer to the query. They grow while they are seen to get on,
@@ -106,12 +124,12 @@ func (c Config) tend(ctx context.Context, a *application, part format.Part, name
 func (a *application) observe(answer []byte, height format.Height) (legs int) {
 	switch due, _, _ := format.CutValue(answer); {
 	case due != format.Text("true"):
-		a.legs = 0
+		a.legs, a.stalls = 0, 0
 		return 0
 	case string(answer) != a.answer:
-		a.legs = min(max(2*a.legs, 1), mostLegs)
+		a.legs, a.stalls = min(max(2*a.legs, 1), mostLegs), 0
 	case height >= a.sent+patience:
-		a.legs = 1
+		a.legs, a.stalls = 1, a.stalls+1
 	default:
 		return 0
 	}
