@@ -43,13 +43,14 @@ async function alarm(x, nodes, kind) {
 }
 // A dissenter is away for so many heights, and returns with a new release that is still wrong. It is then mended.
 async function upgradeDissenter(x, n, rulesFrom, away) {
-  const height = Number(n.status.disagreements.find((d) => d.kind === "KIND_DISSENT").height);
+  const dissent = n.status.disagreements.find((d) => d.kind === "KIND_DISSENT"), height = Number(dissent.height);
   await down([n]); n.upgrade(rulesFrom(height));
   W.need(await until(180000, () => x.load.height > height + away), "the chain does not leave the dissenter behind");
   const from = Date.now();
   start([n]);
   await until(30000, () => Number(n.status?.height) > height + away); await sleep(4000);
-  await down([n]); x.note({ upgradedDissenter: n.name, from, height, rules: rulesFrom(height) }); n.lie(false); n.upgrade(0); start([n]);
+  await down([n]); x.note({ upgradedDissenter: n.name, from, height, rules: rulesFrom(height) }); n.lie(false); n.upgrade(0);
+  fs.rmSync(dissent.evidence.replace(/json$/, "hold"), { force: true }); start([n]);
 }
 async function quoted(x) {
   const memo = `quoted ${"x".repeat(Math.random() * 200)} ${++x.load.commands}`;

@@ -52,13 +52,13 @@ export function service({ genesis, events, calls }, { settled, decided, paid, cu
   // A split holds its work back. It and a dissent leave a file, and an equivocation one that proves it.
   for (const x of of("split")) expect(!(ran(x.split) && decided.get(settled.get(x.split).height) < x.t), "split", `${x.split} commits during a split`, at(x));
   for (const x of of("alarm")) if (expect(x.raised && x.saved, "split", `${x.alarm} ${x.raised ? "leaves no evidence" : "is not raised"}`, at(x, x.of))) count("evidence_files");
-  // A dissent outlives a release that is as wrong as the last. One whose rules begin above it cannot run that height, and takes the certified state.
+  // A dissent outlives a release that is as wrong as the last. One whose rules begin above it cannot run that height, and takes the certified state too.
   for (const x of of("upgradedDissenter")) {
     const said = calls.filter((e) => e.node === x.upgradedDissenter && e.reply?.phase && e.t0 > x.from && e.t1 < x.t).map((e) => e.reply);
     const stands = !said.some((s) => s.voting || s.ready) && said.at(-1)?.disagreements?.some((d) => d.kind === "KIND_DISSENT" && num(d.height) === x.height);
     const passed = said.some((s) => s.applications.every((a) => num(a.height) >= x.rules - 1));
     if (x.rules > x.height) expect(passed, "dissent_stands", `a dissenter whose rules begin at ${x.rules} takes no state of that height`, at(x, x.upgradedDissenter));
-    else if (expect(stands, "dissent_stands", `a new release that is as wrong as the last ends the dissent at ${x.height}`, at(x, x.upgradedDissenter))) count("dissents_that_stood");
+    if (expect(stands, "dissent_stands", `a new release that is as wrong as the last ends the dissent at ${x.height}`, at(x, x.upgradedDissenter))) count("dissents_that_stood");
   }
   for (const e of calls.filter((e) => e.conflict && !e.conflict.forged)) {
     const { validator, height, round } = e.conflict, key = genesis.validators.find((v) => v.name === validator).consensus_key, halves = e.proof ?? [];

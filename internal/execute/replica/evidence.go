@@ -82,6 +82,10 @@ func describe(result protocol.Result) string {
 	return fmt.Sprintf("%s; checksum of writes %08x", words, result.Effects)
 }
 
+func evidenceFile(dir, application, label string) string {
+	return filepath.Join(dir, application+"-"+label+".json")
+}
+
 func (e *evidence) save(dir, label string) (string, error) {
 	data, err := json.Marshal(e)
 	if err != nil {
@@ -90,7 +94,7 @@ func (e *evidence) save(dir, label string) (string, error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}
-	path := filepath.Join(dir, fmt.Sprintf("%s-%s.json", e.Application, label))
+	path := evidenceFile(dir, e.Application, label)
 	return path, os.WriteFile(path, data, 0o644)
 }
 
