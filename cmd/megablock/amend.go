@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -74,6 +75,7 @@ func (c *cli) amendCommand() *cobra.Command {
 type amendView struct {
 	Calls   []string    `json:"calls"`
 	Changes []string    `json:"changes"`
+	Notes   []string    `json:"notes,omitempty"`
 	Motion  format.Hash `json:"motion"`
 	Number  uint64      `json:"number"` // of the motion
 	Sent    []view      `json:"sent,omitempty"`
@@ -82,11 +84,16 @@ type amendView struct {
 	InForce bool          `json:"in_force"`
 
 	advice string
+	old    *genesis.Charter // that was in force at the review
+	isVote bool
 }
 
 func (v amendView) writeText(w io.Writer) {
 	for _, line := range v.Changes {
 		fmt.Fprintf(w, "change\t%s\n", line)
+	}
+	for _, line := range v.Notes {
+		fmt.Fprintf(w, "note\t%s\n", line)
 	}
 	for _, sent := range v.Sent {
 		sent.writeText(w)
@@ -115,7 +122,7 @@ func (c *cli) amend(ctx context.Context, s *session, f amendFlags, args []string
 	}
 	legs := motion
 	if f.motion != 0 {
-		legs = client.Vote(f.motion, motion...)
+		legs, v.isVote = client.Vote(f.motion, motion...), true
 		if len(f.keys) == 0 && f.signing.from == "" {
 			f.keys = []string{s.home.OperatorKeyFile()}
 		}
@@ -166,6 +173,7 @@ func (s *session) review(ctx context.Context, motion []format.Leg, force bool) (
 		return nil, nil, fmt.Errorf("another change is pending until height %d, and the network is at %d: try again then", terms.Pending.Start, terms.Certificate.Manifest.Height)
 	}
 	v := &amendView{Calls: calls(motion), Changes: genesis.Changes(old, next), Motion: format.Motion(motion), Number: votes.Number}
+	v.old, v.Notes = old, motionNotes(old, next, motion)
 	v.advice = fmt.Sprintf("operators with %d of %d voting power each run: megablock amend --key FILE --motion %d %s",
 		old.Roster.Quorum(), old.Roster.Total(), v.Number, printable.ShellWord(strings.Join(v.Calls, ", ")))
 	if old.Council != (format.Address{}) {
@@ -244,7 +252,10 @@ func (s *session) watch(ctx context.Context, v *amendView, next *genesis.Charter
 	}
 	v.advice = ""
 	for len(v.Changes) > 0 {
-		terms, err := s.Terms(ctx, client.ReadOptions{})
+		terms, err := s.Terms(ctx, client.ReadOptions{MinHeight: votes.Height})
+		if err == nil && v.isVote && s.sending.Load() && v.Start == 0 {
+			err = checkPassed(v.Changes, v.old, cmp.Or(terms.Pending, terms.InForce))
+		}
 		if err != nil {
 			return err
 		}

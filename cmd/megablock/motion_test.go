@@ -1,0 +1,37 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+)
+
+func TestAnotherMotionsCharterIsNotTakenForOnesOwn(t *testing.T) {
+	old := (&genesis.Genesis{Applications: []genesis.Application{{Name: "exchange"}}}).Charter()
+	own, other := old.Clone(), old.Clone()
+	own.Applications[0].Suspended, other.RowPrice = true, 7
+	both := own.Clone()
+	both.RowPrice = 7
+	for newest, passed := range map[*genesis.Charter]bool{own: true, both: true, other: false, old: false} {
+		if err := checkPassed(genesis.Changes(old, own), old, newest); (err == nil) != passed {
+			t.Errorf("after %q: %v", genesis.Changes(old, newest), err)
+		}
+	}
+}
+
+func TestAReviewNamesAGrantAndAdvisesQuarantine(t *testing.T) {
+	old := (&genesis.Genesis{Applications: []genesis.Application{{Name: "exchange"}}}).Charter()
+	next := old.Clone()
+	next.Applications[0].Rules = 2
+	grant := client.Leg(format.NodeApp, "grant", format.Address{1}.Value(), format.Uint(5), format.Uint(900), format.Uint(16))
+	notes := strings.Join(motionNotes(old, next, []format.Leg{grant}), "\n")
+	if !strings.Contains(notes, "900 new credit, a rate of 5 a height, and 16 ranges") || !strings.Contains(notes, "set quarantine on") {
+		t.Errorf("the notes are %q", notes)
+	}
+	if next.Quarantine = true; motionNotes(old, next, nil) != nil {
+		t.Error("it advises what the motion does already")
+	}
+}
