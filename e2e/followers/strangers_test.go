@@ -11,6 +11,7 @@ import (
 
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/relay/pass"
@@ -170,5 +171,24 @@ func TestAFollowerWithoutASeatKeepsNoLinkToAValidator(t *testing.T) {
 	// On a slow machine another may lose its seat to it.
 	if links := gauge(late, "megablock_mesh_connections_total"); links > 0 && !strings.Contains(late.Logs(), "found a source") {
 		t.Errorf("it has opened %d links", links)
+	}
+}
+
+func TestAMembersFollowerOutlivesItsFirstPass(t *testing.T) {
+	bug := knownbug.Expect(t, "a follower never renews its pass")
+	n, validators, followers := unlisted(t, 1, 1)
+	v, f := validators[0], followers[0]
+	givePass(v, f, time.Now().Add(pass.Life))
+	Start(n.Nodes...)
+	AwaitReady(f)
+	expiry := time.Now().Add(5 * time.Second)
+	givePass(v, f, expiry)
+	time.Sleep(time.Until(expiry))
+	f.Process.Stop()
+	Await(t, "its seat to end", func() bool { return seated(v) == 0 })
+	Start(f)
+	Await(t, "it to answer", func() bool { return f.Status() != nil })
+	if !Within(3*time.Second, func() bool { return seated(v) > 0 }) {
+		bug.Errorf("it ran until its pass expired, and now gets no feed")
 	}
 }

@@ -206,7 +206,9 @@ func (s *Server) checkMember(c *call) error {
 	if p == nil {
 		door.Bill(c.ctx, c.holder.Host, false)
 		refusal := members.strangers.refusal(c)
-		if refusal != nil && len(members.certificates) > 0 && tokenOf(c.request) == "" {
+		if tokenOf(c.request) != "" && len(members.tokens) > 0 {
+			_ = door.Spend(c.ctx, door.GuessCost) // It fails only if the caller has left.
+		} else if refusal != nil && len(members.certificates) > 0 {
 			c.Header().Set("Connection", "close") // It may date from before the node asked for certificates.
 		}
 		return refusal

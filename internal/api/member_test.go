@@ -220,3 +220,16 @@ func TestAClientIsServedSoonAfterItsCertificateIsListed(t *testing.T) {
 		transport.CloseIdleConnections()
 	}
 }
+
+func TestGuessesOfATokenAreSlowed(t *testing.T) {
+	t.Parallel()
+	chain := apitest.NewChain(t, 1)
+	node, began := chain.ServeMembers(0, nil, holdersOfTokens), time.Now()
+	guesser := apiv1connect.NewNodeServiceClient(must.Get(apicodec.WithToken(chain.HTTPClient(), node.URL, "a guess")), node.URL)
+	for range 160 {
+		wantRefusal(t, failureOf(t, guesser.GetStatus, &apiv1.GetStatusRequest{}), apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER)
+	}
+	if took := time.Since(began); took < time.Second {
+		t.Errorf("160 guesses took %v", took)
+	}
+}

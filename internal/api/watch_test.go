@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history"
 )
@@ -220,4 +221,14 @@ func BenchmarkWatch(b *testing.B) {
 		l.told(w)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(txs)), "ns/tx")
+}
+
+func TestCopiesOfOneTransactionDoNotTakeTheRoomForReceipts(t *testing.T) {
+	bug := knownbug.Expect(t, "copies of one pending transaction hold most of the receipts that a node may owe")
+	l, now := &watchList{watches: map[format.ID]watch{}}, time.Now()
+	flooder, other := l.open("a", func() {}), l.open("b", func() {})
+	l.add(flooder, slices.Repeat(txsWithIDs(0, 1), maxWatches), now)
+	if room := l.room(other, now); room < maxWatches/4 {
+		bug.Errorf("another stream has room for %d of %d", room, maxWatches)
+	}
 }

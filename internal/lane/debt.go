@@ -31,11 +31,12 @@ var ErrForgery = errors.New("over a third of the voting power has vouched for a 
 //
 // It is kept in the batch log, so it costs no sync of its own. Each vouched cut has a [note] there, which
 // names the one before. The latest entry under the zero digest, which no cut or manifest can name, has
-// the newest note's digest and how many are unpaid.
+// the newest note's digest and how many are unpaid, and one more byte once a forgery has been found.
 type debt struct {
 	log    *batchlog.Log
 	weight atomic.Int64
 	grown  wait.Bell
+	forged atomic.Bool
 
 	mu     sync.Mutex
 	unpaid []owed // oldest first
@@ -83,7 +84,9 @@ func (d *debt) recall() error {
 		return nil
 	}
 	r := codec.NewReader(head.Bytes)
-	for digest, count := readHash(r), r.Uint(); count > 0; count-- {
+	digest, count := readHash(r), r.Uint()
+	d.forged.Store(r.Len() > 0)
+	for ; count > 0; count-- {
 		var n note
 		if n, err = d.read(digest); err != nil {
 			break
@@ -140,7 +143,19 @@ func (d *debt) newest() format.Hash {
 
 func (d *debt) head(until format.Height) batchlog.Entry {
 	newest := d.newest()
-	return batchlog.Entry{Bytes: codec.AppendUint(newest[:], len(d.unpaid)), Until: until}
+	b := codec.AppendUint(newest[:], len(d.unpaid))
+	if d.forged.Load() {
+		b = append(b, 1)
+	}
+	return batchlog.Entry{Bytes: b, Until: until}
+}
+
+// condemn notes a forgery, so that the next run accepts no cut while it looks for it again.
+func (d *debt) condemn(until format.Height) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.forged.Store(true)
+	return d.log.Put(d.head(until))
 }
 
 func (d *debt) keep() {
@@ -160,6 +175,8 @@ func (l *Lanes) payDebt(ctx context.Context) error {
 		calm := !l.pool.wasStarved(time.Now())
 		l.mu.Unlock()
 		switch {
+		case !owes && l.debt.forged.Load():
+			return fmt.Errorf("%w, as an earlier run has found", ErrForgery)
 		case !owes:
 			select {
 			case <-ctx.Done():
@@ -168,10 +185,12 @@ func (l *Lanes) payDebt(ctx context.Context) error {
 		case !calm && time.Since(o.since) < dueAfter:
 			wait.Sleep(ctx, calmFor/4)
 		default:
-			if err := l.pay(checker(), o); err != nil {
-				return err
+			err := l.pay(checker(), o)
+			until := l.limits.until(max(o.height, l.height()))
+			if err != nil {
+				return errors.Join(err, l.debt.condemn(until))
 			}
-			if err := l.debt.strike(l.limits.until(max(o.height, l.height()))); err != nil {
+			if err := l.debt.strike(until); err != nil {
 				return err
 			}
 		}

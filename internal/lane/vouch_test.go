@@ -229,6 +229,12 @@ func TestAVouchedForgeryStopsEveryLaterRun(t *testing.T) {
 				t.Fatalf("it ends with %v", err)
 			}
 		}
+		l = run()
+		_ = l.Run(t.Context())
+		must.Do(l.log.Close())
+		if _, err := run().Batches(t.Context(), nil, proposer); !errors.Is(err, ErrForgery) {
+			t.Errorf("before it has found the forgery again, a new run says %v of a cut", err)
+		}
 	})
 }
 

@@ -45,6 +45,8 @@ const (
 
 	callCost      = 125
 	handshakeCost = 1000
+	// GuessCost is charged for a wrong token, so that a host can try a hundred a second.
+	GuessCost = costPerSecond / 100
 	// MessageCost is that of a frame, a read from the socket, or a message of a stream.
 	MessageCost = 4
 	// recordCost is that of a record of TLS, which may change keys and call for an answer.

@@ -99,3 +99,12 @@ func TestFormat3BoundsTheDepthOfAConfig(t *testing.T) {
 	g.want(format.CodeBadCall, g.vote(0, install("deep", genesis.MaxConfigDepth+1)))
 	g.want("", g.vote(0, install("deep", genesis.MaxConfigDepth)))
 }
+
+func TestAThiefOfTheNodeKeyCannotNameTheOperator(t *testing.T) {
+	bug := knownbug.Expect(t, "whoever has a node key before the first charter names its operator")
+	g, thief := newGoverned(t, 1), account(66)
+	g.order(g.sign(nodeKey(0), order.AdoptLeg(thief, nil)))
+	if g.book.Newest().Operators[0].Key == thief {
+		bug.Errorf("the node key alone has named it")
+	}
+}

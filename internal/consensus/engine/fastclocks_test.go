@@ -1,0 +1,24 @@
+package engine
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/internal/base/knownbug"
+)
+
+func TestOneRightClockKeepsTheChainsTime(t *testing.T) {
+	bug := knownbug.Expect(t, "fast clocks on over two thirds of the power move the chain's time for good")
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		for i := 1; i < 4; i++ {
+			a.seats[i].skew = 2 * time.Hour
+		}
+		a.start(0, 1, 2, 3)
+		if !a.within(time.Minute, func() bool { return a.seats[1].Newest() >= 10 }) {
+			t.Fatal("the chain stands")
+		}
+		if ahead := time.Until(time.UnixMilli(a.seats[1].store.tip().Time)); ahead > time.Minute {
+			bug.Errorf("it is %v ahead", ahead.Round(time.Minute))
+		}
+	})
+}
