@@ -8,24 +8,28 @@ import (
 	"sync"
 )
 
-// formerCommit is the last release that knew no charters.
-const formerCommit = "be37683f148c9201b81a96a40f556997e422186d"
-
-// FormerRelease returns the path of that release's program. The first call builds it from this
+// These return the path of an earlier release's program. The first call builds it from this
 // repository's history, unless an earlier run has.
-var FormerRelease = sync.OnceValues(func() (string, error) {
-	defer lockOneOf(formerCommit).Close()
-	source := filepath.Join(ownDir, "former")
-	program := filepath.Join(sharedDir, formerCommit, "megablock")
+var (
+	// FormerRelease is the last that knew no charters.
+	FormerRelease = sync.OnceValues(func() (string, error) { return buildRelease("be37683f148c9201b81a96a40f556997e422186d") })
+	// CharteredRelease is the first that did.
+	CharteredRelease = sync.OnceValues(func() (string, error) { return buildRelease("5083a1bdfafb1d40ac1d313d2ca65739e4187ccb") })
+)
+
+func buildRelease(commit string) (string, error) {
+	defer lockOneOf(commit).Close()
+	source := filepath.Join(ownDir, commit)
+	program := filepath.Join(sharedDir, commit, "megablock")
 	if _, err := os.Stat(program); err == nil {
 		return program, nil
 	}
 	const script = `mkdir -p "$1" "${2%/*}" && git archive -o "$1/source.tar" "$0" && cd "$1" && tar xf source.tar &&
 		go build -o megablock ./cmd/megablock && mv megablock "$2"`
-	cmd := exec.Command("sh", "-c", script, formerCommit, source, program)
+	cmd := exec.Command("sh", "-c", script, commit, source, program)
 	cmd.Dir, cmd.Env = root, environment
 	if output, err := cmd.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build commit %.7s, which a shallow clone lacks: %w\n%s", formerCommit, err, output)
+		return "", fmt.Errorf("build commit %.7s, which a shallow clone lacks: %w\n%s", commit, err, output)
 	}
 	return program, nil
-})
+}

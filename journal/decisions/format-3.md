@@ -12,6 +12,8 @@ The format should change once. **It is incomplete, so no real network can reach 
 | Above 2^63, a reference lies at most 2^20 above the account's highest. | A key can leave its successors no reference (leads-5). Smaller numbers stay free, so that times can serve as references. | Built |
 | The free row legs of a node key, an operator or the council have a ration of their own. | One validator has others' changes of keys refused (leads-7). | Built |
 | A config has at most 64 levels. | The bound is now that of Go's library (door-1). | Built |
+| `rotate` moves the node key's rate, and `add` gives one. | New keys cannot pay for due work (apps-3). It needs the next rule, or an operator could name another's account and take its rate. | Built |
+| A holding of an issued asset has a price. | A stranger can use up an issuer's 1,024 (apps-9). | Not built |
 | New keys prove that someone holds them. | consensus-4 | Not built |
 | A new council must accept. | outside-12 | Not built |
 | A result says whether it used its reference, and bought a row. | clients-10, leads-4 | Not built |

@@ -33,3 +33,16 @@ The debt is paid once the node has kept up for a second, or when it is a minute 
 - A node that never has spare time reaches that bound after about nine minutes at 30,000 a second, and is then as late as before.
 - Heights that come by catching up are still never checked.
 - After a restart the node may vote for the moment that it takes to find the forgery again.
+
+## Checking every signature again
+
+Vouching lets over a third commit an unsigned transaction (K67). So we tried to keep only its longer waits, by having `trust` refuse. One seed, one run each, in fake time:
+
+    go test ./internal/consensus/engine -run 'TestBadDay$' -v -day 100 -packet 500us -steal 1.2 -seconds 25 -fault paused -seed 1
+
+| | p99, ms | Unanswered | Heights |
+|---|---|---|---|
+| With vouching | 4,494 | 4 | 40 |
+| Every signature checked | 18,505 | 16,541 | 19 |
+
+That is the collapse again, so vouching stays, as a limit. A forgery that has been found is now noted with the debt, and the next run accepts no cut while it looks for it again.

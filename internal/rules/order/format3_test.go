@@ -1,6 +1,8 @@
 package order_test
 
 import (
+	"cmp"
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/unreleased"
+	"tidewater.example/megablock/internal/rules/bundle"
 	"tidewater.example/megablock/internal/rules/order"
 )
 
@@ -106,5 +109,34 @@ func TestAThiefOfTheNodeKeyCannotNameTheOperator(t *testing.T) {
 	g.order(g.sign(nodeKey(0), order.AdoptLeg(thief, nil)))
 	if g.book.Newest().Operators[0].Key == thief {
 		bug.Errorf("the node key alone has named it")
+	}
+}
+
+func TestANewNodeKeyCanPayForDueWork(t *testing.T) {
+	found := func() *governed {
+		g := newGoverned(t, 1)
+		g.genesis.Prices, g.genesis.Validators[0].Name, g.genesis.Validators[0].ConsensusKey = &genesis.Prices{FounderRate: 1000}, "v0", account(50)
+		g.chain = chain{State: order.New(g.genesis), book: genesis.NewBook(g.genesis)}
+		g.want("", g.adoption(0))
+		g.skip(genesis.FirstNotice - 1)
+		return g
+	}
+	awaitsFormat3(t, "a new node key has no quota", found, func(g *governed) bool {
+		g.enact(leg("rotate", "v0", account(1), account(2)), leg("add", "v1", account(3), account(4), account(5), "host:1", ""))
+		rate := func(key format.Address) uint64 { return cmp.Or(g.Row(key), new(format.Row)).Rate }
+		return rate(account(2)) != 1000 || rate(account(4)) != 1000 || rate(format.AddressOf(nodeKey(0))) != 0
+	})
+}
+
+func TestOneSenderCannotUseUpAnIssuersHoldings(t *testing.T) {
+	bug := knownbug.Expect(t, "one sender can keep an application's further assets out of all others")
+	g := adopted(t, 1)
+	g.enact(leg("application", "a", "rules", 1))
+	var assets []string
+	for i := range bundle.MaxIssuedHoldings {
+		assets = append(assets, fmt.Sprint("a-", i))
+	}
+	if g.hand(legA, legB, assets...) == nil && g.hand(legA, legB, "a-X") != nil {
+		bug.Errorf("a key without credit has taken all %d", len(assets))
 	}
 }

@@ -56,7 +56,21 @@ func (t *sitting) add(_ format.Address, args format.Values) fault {
 		return f
 	}
 	c.Roster, c.Operators = append(c.Roster, v), append(c.Operators, genesis.Operator{Key: args[3].Address()})
+	if t.hasFormat3() {
+		t.raiseRate(v.NodeKey, t.genesis.FirstPrices().FounderRate)
+	}
 	return valid(c.Roster.Validate())
+}
+
+// raiseRate lets a new node key pay for the work that falls due. A full table keeps no key from changing.
+func (t *sitting) raiseRate(nodeKey format.Address, rate uint64) {
+	if rate == 0 {
+		return
+	}
+	if row, f := t.provide(nodeKey); f == nil {
+		row.Rate = max(row.Rate, rate)
+		t.put(row)
+	}
 }
 
 // direct leaves it to those who dial to parse the directions: a parser's verdict could differ between releases.
@@ -120,7 +134,14 @@ func (t *sitting) rotate(actor format.Address, args format.Values) fault {
 		if consensus == v.ConsensusKey || restored || t.newest.Roster.SlotOf(node) >= 0 {
 			return reject(format.CodeBadCall, "both keys must be new")
 		}
+		retired := v.NodeKey
 		v.ConsensusKey, v.NodeKey = consensus, node
+		if row, ok := t.row(retired); ok && t.hasFormat3() {
+			rate := row.Rate
+			row.Rate, row.Quota = 0, 0
+			t.put(row)
+			t.raiseRate(node, rate)
+		}
 		return nil
 	})
 }
