@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -54,17 +55,29 @@ func (d disk) isLow(usage vfs.DiskUsage, wasLow bool) bool {
 // than one that ran short while it had to keep as much, or a service manager's restarts
 // would use it all up before the operator came.
 type reserve struct {
-	Bytes     uint64            // on the data directory's own disk
-	Below     map[string]uint64 `json:",omitempty"` // on the others, by directory
-	Retention history.Retention
-	Followers []format.Address `json:",omitempty"` // any of which may be an archive that holds history back
+	Bytes uint64            // on the data directory's own disk
+	Below map[string]uint64 `json:",omitempty"` // on the others, by directory
+	duty
+}
+
+// A duty is the settings that say what history must keep. A change of any may let pruning go on.
+type duty struct {
+	Retention    history.Retention
+	AwaitArchive bool             `json:",omitempty"`
+	Followers    []format.Address `json:",omitempty"` // any of which may be an archive that holds history back, or takes it over
+}
+
+func (d duty) equal(other duty) bool {
+	sorted := func(keys []format.Address) []format.Address {
+		return slices.SortedFunc(slices.Values(keys), func(a, b format.Address) int { return bytes.Compare(a[:], b[:]) })
+	}
+	return d.Retention == other.Retention && d.AwaitArchive == other.AwaitArchive && slices.Equal(sorted(d.Followers), sorted(other.Followers))
 }
 
 // on returns what a run must leave on a disk at least, given what it has to keep.
-func (r reserve) on(dir string, retention history.Retention, followers []format.Address) uint64 {
-	letGo := slices.ContainsFunc(r.Followers, func(key format.Address) bool { return !slices.Contains(followers, key) })
+func (r reserve) on(dir string, now duty) uint64 {
 	switch {
-	case retention != r.Retention || letGo:
+	case !r.equal(now):
 		return 0
 	case dir == ".":
 		return r.Bytes
@@ -109,7 +122,7 @@ func (n *node) reserveDisk() error {
 	}
 	var disks []disk
 	for _, dir := range findDisks(string(n.data)) {
-		d := disk{dir, last.on(dir, n.chosenRetention(), n.config.Mesh.Followers)}
+		d := disk{dir, last.on(dir, n.duty(n.config.Mesh.Followers))}
 		usage, err := vfs.Default.GetDiskUsage(n.pathOf(d))
 		if err != nil {
 			return err
@@ -124,8 +137,12 @@ func (n *node) reserveDisk() error {
 	return nil
 }
 
-func (n *node) chosenRetention() history.Retention {
-	return history.Retention{Bytes: n.config.History.Retention.Bytes, Age: n.config.History.Retention.Age}
+func (n *node) duty(followers []format.Address) duty {
+	c := n.config.History
+	if !n.isValidator() {
+		followers = nil
+	}
+	return duty{history.Retention{Bytes: c.Retention.Bytes, Age: c.Retention.Age}, c.AwaitArchive, followers}
 }
 
 // watchDisks has a validator refuse submissions while a disk is low, and ends the node when one is full but for
@@ -162,12 +179,13 @@ func (n *node) watchDisks(ctx context.Context, disks []disk) error {
 }
 
 func (n *node) markReserve(disks []disk) error {
-	r := reserve{Bytes: disks[0].reserve, Below: map[string]uint64{}, Retention: n.chosenRetention()}
+	var followers []format.Address
+	for _, follower := range n.mesh.Followers() {
+		followers = append(followers, format.Address(follower.Key))
+	}
+	r := reserve{Bytes: disks[0].reserve, Below: map[string]uint64{}, duty: n.duty(followers)}
 	for _, d := range disks[1:] {
 		r.Below[d.dir] = d.reserve
-	}
-	for _, follower := range n.mesh.Followers() {
-		r.Followers = append(r.Followers, format.Address(follower.Key))
 	}
 	mark, err := json.Marshal(r)
 	if err != nil {
@@ -176,7 +194,8 @@ func (n *node) markReserve(disks []disk) error {
 	return durable.ReplaceFile(vfs.Default, n.data.FullMark(), mark)
 }
 
-const makeRoom = "Enlarge the disk, take an absent archive off mesh.followers, or lower history.retention"
+const makeRoom = "Enlarge the disk, take an absent archive off mesh.followers, or lower history.retention. " +
+	"Under history.await_archive, list an archive or turn that off. If an absent archive is back, any change of history.retention lets the node start"
 
 func (n *node) diskFull(d disk, usage vfs.DiskUsage) error {
 	return fmt.Errorf("%s: %w but for %d MiB, which a start will need. %s", n.pathOf(d), syscall.ENOSPC, usage.AvailBytes>>20, makeRoom)
