@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/megablock/internal/base/disktest"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -39,9 +38,8 @@ func TestADatabaseThatOpensOnAFullDiskLeavesNoNewTable(t *testing.T) {
 }
 
 func TestADatabaseThatHasNoRoomForItsManifestLeavesNoNewTable(t *testing.T) {
-	bug := knownbug.Expect(t, "a start that has room for its tables and none for its manifest leaves the tables")
 	for _, name := range tablesAfterAFailedStart(t, "MANIFEST") {
-		bug.Errorf("%s is left", name)
+		t.Errorf("%s is left", name)
 	}
 }
 

@@ -7,15 +7,21 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// An unnamedFS remembers the tables that were created since the last write to a manifest began.
-// No manifest can name those.
+// An unnamedFS remembers the tables that were created since the last write to a manifest in force began. No such manifest can name those.
+// A start writes a new one, which is in force only once a marker points to it.
 type unnamedFS struct {
 	vfs.FS
 	mu     sync.Mutex
 	tables []string
+	marked bool
 }
 
 func (fs *unnamedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(fs.PathBase(name), "marker.manifest") {
+		fs.mu.Lock()
+		fs.tables, fs.marked = nil, true
+		fs.mu.Unlock()
+	}
 	file, err := fs.FS.Create(name, category)
 	switch {
 	case err != nil:
@@ -47,7 +53,9 @@ type namingFile struct {
 
 func (f namingFile) Write(b []byte) (int, error) {
 	f.fs.mu.Lock()
-	f.fs.tables = nil
+	if f.fs.marked {
+		f.fs.tables = nil
+	}
 	f.fs.mu.Unlock()
 	return f.File.Write(b)
 }

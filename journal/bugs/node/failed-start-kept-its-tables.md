@@ -18,3 +18,5 @@ A table exists before the record that names it is composed, so no manifest can n
 **Tried in vain.** To remove only the table whose write has failed is too little, since a flush writes several.
 
 **Tests.** `TestAnArchiveThatOpensOnAFullDiskLeavesNoNewTable`, `TestADatabaseThatOpensOnAFullDiskLeavesNoNewTable` and `TestAJournalThatOpensOnAFullDiskLeavesNoNewTable`.
+
+**Mended later (K14).** A start's new manifest names nothing until a marker points to it. So the tables are now removed after any failure before the marker is made, and that test is no longer marked.
