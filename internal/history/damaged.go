@@ -13,6 +13,9 @@ import (
 	"tidewater.example/megablock/internal/lane/batchlog"
 )
 
+// maxDamaged bounds the heights that are noted at once. The newest stay, since peers are likeliest to have them.
+const maxDamaged = 4096
+
 // Damaged returns the heights of which the disk has lost data. They are wanted until they read again, or are pruned.
 func (s *Store) Damaged() heights.Set { return heights.Only(*s.damaged.Load()...) }
 
@@ -50,6 +53,8 @@ func (s *Store) SetDamaged(height format.Height, damaged bool) error {
 	}
 	if list = slices.DeleteFunc(slices.Clone(list), func(h format.Height) bool { return h == height }); damaged {
 		list = append(list, height)
+		slices.Sort(list)
+		list = list[max(len(list)-maxDamaged, 0):]
 	}
 	s.damaged.Store(&list)
 	encoded := codec.AppendList(nil, list, func(h format.Height, b []byte) []byte { return codec.AppendUint(b, h) })

@@ -160,3 +160,22 @@ func TestAStaleClaimStillCoversTheArchivesGaps(t *testing.T) {
 		t.Errorf("history starts above %d, and keeps %v for the archive", f.Base(), f.claimed())
 	}
 }
+
+func TestABatchFileThatIsPutBackIsReadAgain(t *testing.T) {
+	sound, f := smallArchive(t)
+	f.close()
+	for damage, disk := range disktest.Damaged(sound.disk, "/batches") {
+		f := open(t, sound.genesis, disk, Retention{})
+		f.check(f.scrub(t.Context()))
+		f.close()
+		disktest.Write(disk, damage.Path, disktest.Read(sound.disk, damage.Path))
+		f = open(t, sound.genesis, disk, Retention{})
+		f.check(f.scrub(t.Context()))
+		for height := format.Height(1); height <= 2*window; height++ {
+			if _, err := f.Batches(height); err != nil || f.Damaged().Has(height) {
+				t.Fatalf("%v, and is put back. The heights %v are damaged, and a read gives: %v", damage, f.Damaged(), err)
+			}
+		}
+		f.close()
+	}
+}

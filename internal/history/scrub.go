@@ -10,6 +10,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/history/heights"
 )
 
 // scrubStep is after how many heights a scrub saves its place, and rests.
@@ -47,7 +48,16 @@ func (s *Store) lacksNewestBatch() bool {
 // scrub reads the data of the [Store.unscrubbed] heights, so that what is lost becomes [Store.Damaged].
 // It begins with the newest, which the peers still have, and rests half of the time.
 func (s *Store) scrub(ctx context.Context) error {
+	for _, height := range *s.damaged.Load() { // A file may have been put back.
+		if s.readLogged(height) == nil {
+			if err := s.SetDamaged(height, false); err != nil || ctx.Err() != nil {
+				return err
+			}
+		}
+	}
 	for top := s.unscrubbed(); top > 0; top = s.unscrubbed() {
+		for s.Damaged().Within(heights.From(top)).Count() > maxDamaged/2 && wait.Sleep(ctx, pruneEvery) {
+		}
 		began := time.Now()
 		for end := top - min(top, scrubStep); top > end && ctx.Err() == nil; top-- {
 			if err := s.readLogged(top); s.NoteLoss(top, err) {
