@@ -1,0 +1,26 @@
+package catchup
+
+import (
+	"errors"
+	"testing"
+
+	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/slowtest"
+)
+
+func TestAnImportThatAlwaysFailsAtOneChunkSoonTriesANewerHeight(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	bug := knownbug.Expect(t, "an import that always fails and keeps its chunks is repeated for 512 heights")
+	const tries = 10
+	n := startWithApplication(t)
+	app := &hoarding{Application: n.host("", false)}
+	for range tries {
+		if _, err := n.nodes[0].RestoreApplication(n.ctx, 0, app, 0); !errors.Is(err, errCrashed) {
+			n.check(err)
+			return
+		}
+		n.advance()
+	}
+	bug.Errorf("it was given height %d %d times", app.height, tries)
+}
