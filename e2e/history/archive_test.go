@@ -66,13 +66,16 @@ func TestANewArchiveFillsItselfFromAnOldOne(t *testing.T) {
 
 	Kill(old, first)
 	Start(second)
-	AwaitReady(second)
-	if oldest := second.Status().GetOldestHeight(); oldest <= uint64(last) {
-		t.Fatalf("no running node had height %d", oldest)
+	second.AwaitDetail("ledger waits for height 1")
+	second.AwaitHeight(n.Highest() + 100)
+	if s := second.Status(); s.GetOldestHeight() <= uint64(last) || s.GetReady() {
+		t.Fatalf("no running node had the payments, and it says: %v", s)
 	}
 	Start(old)
 	Await(t, "the gap to close", func() bool { return second.Status().GetOldestHeight() == 1 })
+	AwaitReady(second)
 	b.CheckReceipts(second)
+	b.CheckState(n.Connect(second), paid)
 }
 
 func TestAListedArchiveComesBackFromALongOutageWithoutAGap(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/history/heights"
 )
 
 // tendEvery is the time between two looks for runs to delete and gaps to fill. A backfill
@@ -172,29 +173,26 @@ func (x *Index) drop(r *run) {
 
 // tend deletes the runs of pruned heights, and fills the gaps between the others.
 func (x *Index) tend(ctx context.Context) {
-	type bounds struct{ first, last format.Height }
 	var (
-		pruned []*run
-		gaps   []bounds
+		pruned  []*run
+		indexed []heights.Range
 	)
-	first, next := x.history.First(), max(x.history.Oldest(), 1)
+	first := x.history.First()
 	x.mu.RLock()
 	for _, r := range x.runs {
 		if r.buckets == nil && r.last < first {
 			pruned = append(pruned, r)
 		}
-		if r.first > next {
-			gaps = append(gaps, bounds{next, r.first - 1})
-		}
-		next = max(next, r.last+1)
+		indexed = append(indexed, heights.Range{Base: r.first - 1, Last: r.last})
 	}
+	followed := heights.From(x.runs[len(x.runs)-1].first)
 	x.mu.RUnlock()
 	for _, r := range pruned {
 		x.drop(r)
 	}
-	for _, gap := range slices.Backward(gaps) {
-		for next := gap.first; next <= gap.last && ctx.Err() == nil; {
-			next = max(x.fill(ctx, next, gap.last), x.history.Oldest())
+	for _, gap := range slices.Backward(x.history.Complete().Minus(followed).Minus(heights.Of(indexed...))) {
+		for next := gap.Base + 1; next <= gap.Last && ctx.Err() == nil; {
+			next = max(x.fill(ctx, next, gap.Last), x.history.First())
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/cputime"
 	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/history/heights"
 )
 
 // A page ends once it has looked into maxPageRuns runs, which hold about 300 million transactions,
@@ -48,12 +49,13 @@ type Page struct {
 	Next    format.Cursor
 	// Done means that Next is the end of what the node has.
 	Done bool
-	// Newest is the last height in the index, and Oldest the first that history keeps.
+	// Newest is the last height in the index, and Oldest the first from which on history has no gap.
 	Newest, Oldest format.Height
 	// Delegated is the CPU time that it took on other goroutines than the caller's.
 	Delegated time.Duration
 
-	bytes int
+	first, last format.Height // of the stretch that it lies in
+	bytes       int
 }
 
 // Newest returns the last height in the index, and a channel that is closed when that next rises.
@@ -85,23 +87,33 @@ func (x *Index) Await(ctx context.Context, subject format.Subject, from format.H
 
 func (r *run) bucket(hash uint64) []posting { return r.buckets[hash>>(hashBits-bucketBits)] }
 
-// Page answers a query. It fails with a [*history.PrunedError] if the cursor lies below what history keeps, and
+// Page answers a query. It fails with a [*history.PrunedError] if the cursor lies outside what history keeps, and
 // with [history.ErrNotYet] if it lies beyond the newest height. It may stop short of the limit before it is done.
+//
+// No page passes over a gap in history, so older stretches take a cursor of their own. Only the search for
+// a reference goes on below: it has one entry at most, so none can be left out between two others.
 func (x *Index) Page(ctx context.Context, q Query) (*Page, error) {
-	p := &Page{Next: q.Cursor, Oldest: max(x.history.Oldest(), 1)}
+	stretches := x.history.Complete()
+	p := &Page{Next: q.Cursor, Oldest: stretches.Top().Base + 1}
 	p.Newest, _ = x.Newest()
-	start, end := format.Cursor{Height: p.Oldest}, format.Cursor{Height: p.Newest + 1}
-	if q.Backward {
-		start, end = end, start
-	}
+	tip := format.Cursor{Height: p.Newest + 1}
 	if q.Cursor == (format.Cursor{}) {
-		p.Next = start
+		if p.Next.Height = p.Oldest; q.Backward {
+			p.Next = tip
+		}
 	}
-	switch {
-	case p.Next.Compare(format.Cursor{Height: p.Newest + 1}) > 0:
+	if p.Next.Compare(tip) > 0 {
 		return nil, history.ErrNotYet
-	case p.Next.Height < p.Oldest:
-		return nil, &history.PrunedError{Height: p.Next.Height, Oldest: p.Oldest}
+	}
+	i := slices.IndexFunc(stretches, func(s heights.Range) bool {
+		return p.Next.Height <= s.Last || q.Backward && p.Next == format.Cursor{Height: s.Last + 1}
+	})
+	if p.first, p.last = stretches[i].Base+1, min(stretches[i].Last, p.Newest); p.Next.Height < p.first {
+		return nil, &history.PrunedError{Height: p.Next.Height, Oldest: p.first}
+	}
+	end := format.Cursor{Height: p.last + 1}
+	if q.Backward {
+		end.Height = p.first
 	}
 	for runs := 0; p.Next != end && runs < maxPageRuns && !p.full(q); {
 		before := p.Next
@@ -116,7 +128,9 @@ func (x *Index) Page(ctx context.Context, q Query) (*Page, error) {
 		}
 		runs += max(len(probes), 1)
 	}
-	p.Done = p.Next == end
+	if p.Done = p.Next == end && (q.Backward || p.first == p.Oldest); p.Done && q.Backward && q.Reference != 0 && len(p.Entries) == 0 && i > 0 {
+		p.Next, p.Done = format.Cursor{Height: stretches[i-1].Last + 1}, false
+	}
 	return p, nil
 }
 
@@ -166,7 +180,7 @@ func (x *Index) plan(q Query, p *Page, most int) (probes []probe, _ error) {
 		if q.Backward && at == 0 {
 			height--
 		}
-		if height < p.Oldest || height > p.Newest {
+		if height < p.first || height > p.last {
 			break
 		}
 		r := x.runs[max(sort.Search(len(x.runs), func(i int) bool { return x.runs[i].first > height })-1, 0)]
@@ -175,8 +189,8 @@ func (x *Index) plan(q Query, p *Page, most int) (probes []probe, _ error) {
 		}
 		s := span{backward: q.Backward, most: q.Limit - len(p.Entries)}
 		here := posting{key: keyOf(hash, from-r.first), place: at}
-		if from = min(r.last, p.Newest) + 1; q.Backward {
-			from = max(r.first, p.Oldest)
+		if from = min(r.last, p.last) + 1; q.Backward {
+			from = max(r.first, p.first)
 		}
 		if s.low, s.high = here, (posting{key: keyOf(hash, from-r.first)}); q.Backward {
 			s.low, s.high = s.high, s.low

@@ -62,7 +62,7 @@ func (s *Server) GetHistory(ctx context.Context, request *connect.Request[apiv1.
 	}
 	s.budget.Charge(callOf(ctx).debtor(following), int(page.Delegated))
 	// A page that starts or ends with the oldest height says that nothing came before.
-	if starts, ends := !q.Backward && q.Cursor == (format.Cursor{}), q.Backward && page.Done; (starts || ends) && s.regains(page.Oldest-1) {
+	if starts, ends := !q.Backward && q.Cursor == (format.Cursor{}), q.Backward && page.Done; (starts || ends) && s.regains(min(page.Oldest, page.Next.Height)-1) {
 		if starts || len(page.Entries) == 0 {
 			return nil, errFetchingPast
 		}

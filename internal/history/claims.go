@@ -115,40 +115,52 @@ func (s *Store) saveClaims(claims map[string]format.Height) error {
 //
 // That height goes by the [Store.First] that the archive last heard. A backfill or an older disk may lower that, so its gaps are kept too.
 func (s *Store) Claim(follower int, from format.Height, gaps ...heights.Range) error {
-	listed := s.listed()
-	if unlisted := follower >= len(listed) || listed[follower] == ""; unlisted && from == 0 {
+	key := s.keyOf(follower)
+	if key == "" && from == 0 {
 		return nil
-	} else if unlisted {
+	} else if key == "" {
 		return errors.New("only a listed follower may claim heights")
 	}
 	s.claims.saving.Lock()
 	defer s.claims.saving.Unlock()
 	before := s.claims.all()
 	next := maps.Clone(before)
-	next[listed[follower]] = from
-	if old, heard := before[listed[follower]]; !heard || (old == 0) != (from == 0) {
+	next[key] = from
+	if old, heard := before[key]; !heard || (old == 0) != (from == 0) {
 		if err := s.saveClaims(next); err != nil {
 			return err
 		}
 	}
 	s.claims.mu.Lock()
 	defer s.claims.mu.Unlock()
-	s.claims.from, s.claims.gaps[listed[follower]] = next, gaps
+	s.claims.from, s.claims.gaps[key] = next, gaps
 	return nil
 }
 
-// OtherArchives returns the archives beside a follower, or none unless that is listed. All are indexes in [Config.Followers].
+// OtherArchives returns the followers beside one that are or may be archives, or none unless that is listed. All are indexes in [Config.Followers].
 func (s *Store) OtherArchives(follower int) (archives []int) {
-	listed, claims := s.listed(), s.claims.all()
-	if follower < 0 || follower >= len(listed) || listed[follower] == "" {
-		return nil
-	}
-	for other, key := range listed {
-		if other != follower && claims[key] > 0 {
+	listed := s.listed()
+	for other := range listed {
+		if other != follower && s.keyOf(follower) != "" && s.MayBeArchive(other) {
 			archives = append(archives, other)
 		}
 	}
 	return archives
+}
+
+// IsArchive reports whether a follower is listed, and has claimed heights.
+func (s *Store) IsArchive(follower int) bool { return s.claims.all()[s.keyOf(follower)] > 0 }
+
+// MayBeArchive reports whether a follower is listed, and has not said that it is no archive.
+func (s *Store) MayBeArchive(follower int) bool {
+	return mayBeArchive(s.claims.all(), s.keyOf(follower))
+}
+
+func (s *Store) keyOf(follower int) string {
+	if listed := s.listed(); 0 <= follower && follower < len(listed) {
+		return listed[follower]
+	}
+	return ""
 }
 
 // A claim is the heights that one archive may lack.

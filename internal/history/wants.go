@@ -88,6 +88,28 @@ func (s *Store) Reclaim(w Wants, whole heights.Set) error {
 	return s.move(next)
 }
 
+// Recheck is [Store.Reclaim] for those of some heights that it finds to lack no results.
+func (s *Store) Recheck(w Wants, some heights.Range) error {
+	whole := heights.Of(some)
+	for part := range s.parts() {
+		unmade, err := s.Unmade(format.Part(part), some.Base, some.Last)
+		if err != nil {
+			return err
+		}
+		whole = whole.Minus(heights.Only(unmade...))
+	}
+	if len(whole) == 0 {
+		return nil
+	}
+	return s.Reclaim(w, whole)
+}
+
+// Complete returns the heights that are held with all their results, or will be. Its last range begins at [Store.Oldest].
+func (s *Store) Complete() heights.Set {
+	held := s.held()
+	return held.blocks().Minus(held.lacking)
+}
+
 // Reopen makes a gap of what has been pruned, if an application at a height needs that
 // to replay. The next pruning closes it again.
 func (s *Store) Reopen(height format.Height) error {

@@ -39,7 +39,7 @@ func (p *page) megablock(r *http.Request) (m megablock, err error) {
 	if err != nil {
 		return m, err
 	}
-	if oldest := p.History.Oldest(); height < oldest {
+	if oldest := p.History.Oldest(); height < oldest && !p.History.Complete().Has(height) {
 		return m, &history.PrunedError{Height: height, Oldest: oldest}
 	}
 	m.Root = c.Manifest.Root

@@ -12,14 +12,16 @@ import (
 // Listed followers reach only validators. So a validator passes their requests for what it
 // has pruned on to its archives, and a new archive fills itself from an old one.
 
-// archivesFor returns the archives in reach whose history a peer may have through this node.
-func (s *server) archivesFor(asker mesh.Peer) (archives []mesh.Peer) {
+// archivesFor returns the archives whose history a peer may have through this node: those in reach, and whether there are others.
+func (s *server) archivesFor(asker mesh.Peer) (archives []mesh.Peer, away bool) {
 	for _, follower := range s.history.OtherArchives(int(asker) - s.validators) {
 		if peer := mesh.Peer(s.validators + follower); s.network.Up(peer) {
 			archives = append(archives, peer)
+		} else {
+			away = true
 		}
 	}
-	return archives
+	return archives, away
 }
 
 func (s *server) call(ctx context.Context, archive mesh.Peer, q request, timeout time.Duration) (page, error) {
@@ -46,11 +48,12 @@ func (s *server) askArchive(ctx context.Context, asker, archive mesh.Peer, q req
 
 // passOn returns the first archive's page that serves a request. It says "gone" only if none has failed to answer.
 func (s *server) passOn(ctx context.Context, asker mesh.Peer, q request) (_ page, failure error) {
-	// An archive must jump, and fetch the rest by its backfill. No validator could prune while it replayed from the start.
-	if q.kind.isExport() || q.kind == kindMegablock {
+	// Whoever can jump must, and fetch the rest by its backfill. No validator could prune while an archive replayed from the start.
+	if q.kind.isExport() || q.kind == kindMegablock && q.cursor != cannotJump {
 		return page{verdict: gone}, nil
 	}
-	for _, archive := range s.archivesFor(asker) {
+	archives, _ := s.archivesFor(asker)
+	for _, archive := range archives {
 		reply, err := s.askArchive(ctx, asker, archive, q)
 		if err == nil && reply.verdict == served {
 			return reply, nil
@@ -61,12 +64,18 @@ func (s *server) passOn(ctx context.Context, asker mesh.Peer, q request) (_ page
 }
 
 // archived returns the heights that the archives list. One that does not say so soon may have any of those below this node's.
+// Another archive is told the same of one that is away, since it would otherwise skip their states for good.
 func (s *server) archived(ctx context.Context, asker mesh.Peer) (all heights.Set) {
-	for _, archive := range s.archivesFor(asker) {
+	archives, away := s.archivesFor(asker)
+	below := heights.Above(0, s.history.Base())
+	if away && s.history.IsArchive(int(asker)-s.validators) {
+		all = below
+	}
+	for _, archive := range archives {
 		reply, err := s.call(ctx, archive, request{kind: kindHave}, surveyTimeout)
 		listed, parseErr := parseInventory(reply.payload)
 		if err != nil || parseErr != nil {
-			listed.blocks = heights.Of(heights.Range{Last: s.history.Base()})
+			listed.blocks = below
 		}
 		all = all.Plus(listed.blocks)
 	}

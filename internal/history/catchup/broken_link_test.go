@@ -32,10 +32,13 @@ func (w *meddler) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, mess
 }
 
 // firstHeight has an empty archive seek its first height among meddled peers, for so long at most.
-func firstHeight(t *testing.T, limit time.Duration, meddle func(context.Context, mesh.Peer, time.Duration) error) error {
+func firstHeight(t *testing.T, limit time.Duration, meddle func(context.Context, mesh.Peer, time.Duration) error, writtenOff ...mesh.Peer) error {
 	w, old, _ := behindSlowKeeper(t, Config{Snapshots: true, Archive: true}, time.Millisecond, false)
 	config := old.config
 	config.Network = &meddler{w, time.Now(), meddle}
+	for _, peer := range writtenOff {
+		config.WrittenOff = append(config.WrittenOff, w.genesis.Validators[peer].Name)
+	}
 	return firstState(t, New(config), limit)
 }
 
@@ -64,7 +67,7 @@ func TestTwoPeersThatTakeTurnsKeepNoArchiveFromItsSnapshot(t *testing.T) {
 			}
 			wait.Sleep(ctx, time.Minute+time.Duration(to)*7*time.Second)
 			return mesh.ErrDown
-		})
+		}, troubled, soleKeeper)
 		if !errors.Is(err, errSkipped) {
 			t.Errorf("it has no snapshot: %v", err)
 		}

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -146,7 +145,12 @@ func (l *life) newSource(archive bool) *Source {
 		Genesis: l.chain.Genesis, Network: l, Engine: l, History: l.store, Log: l.log,
 		Snapshots: true, Archive: archive, Logger: slog.New(slog.DiscardHandler),
 	})
-	s.backfill.movedAt = time.Time{} // An archive has long waited for its keepers.
+	for _, v := range l.chain.Genesis.Validators { // An archive waits for no keeper.
+		s.config.WrittenOff = append(s.config.WrittenOff, v.Name)
+	}
+	if !archive {
+		s.config.WrittenOff = nil
+	}
 	return s
 }
 

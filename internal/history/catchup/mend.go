@@ -32,6 +32,10 @@ func (s *Source) Mend(ctx context.Context, height format.Height) error {
 	s.logger.Warn("the disk has lost data of a height, so it is fetched again: have the disk checked", "height", height)
 	err := s.seekDamaged(ctx, height)
 	if errors.Is(err, errGone) && ctx.Err() == nil && s.mayPass(ctx, height) {
+		if s.config.Archive && errors.Is(s.readData(height), batchlog.ErrUnreadable) { // The application meets it again.
+			s.logger.Error("the disk fails to read a height that no peer has, and an archive lets no application skip it: mend the disk, or copy what it can read to another", "height", height)
+			return nil
+		}
 		s.logger.Warn("no peer supplies the damaged height, so an application that needs it takes a snapshot", "height", height)
 		s.lost.Store(uint64(height))
 		return s.history.SetDamaged(height, true)

@@ -34,6 +34,7 @@ type Status struct {
 	// Backfill estimates the heights that the node has skipped, and has yet to fetch.
 	// It is zero once history reaches as far back as the retention or the peers allow.
 	// It is never zero while a peer in reach lists more, or has yet to say, however long that peer fails.
+	// Nor is it on a validator while a peer that may have more is out of reach.
 	Backfill format.Height
 	// Unclaimed says that the node is an archive for which no honest validator is yet known to keep
 	// heights. It must not be called ready, since an outage could still leave it a gap.
@@ -63,7 +64,7 @@ func (s *Source) Status() Status {
 // Sought returns the heights that history lacks in whole or in part, and that some peer in reach lists or may have.
 func (s *Source) Sought() heights.Set {
 	_, w, _ := s.backfill.wants() // The backfill itself meets any fault.
-	open, _, _ := s.backfill.open(w)
+	open, _ := s.backfill.open(w)
 	return open.Sets[plan.Blocks].Plus(open.Sets[plan.Results])
 }
 
@@ -173,6 +174,9 @@ func (p *progress) status(now time.Time, height, newest format.Height) Status {
 	defer p.mu.Unlock()
 	s := Status{Phase: Live, Height: height, Newest: newest}
 	details := slices.Sorted(maps.Values(p.obstacles))
+	if slices.ContainsFunc(details, func(obstacle string) bool { return strings.HasSuffix(obstacle, mayHave) }) {
+		details = append(details, keeperAdvice)
+	}
 	switch {
 	case len(p.restores) > 0:
 		var names []string

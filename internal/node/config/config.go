@@ -155,6 +155,9 @@ type History struct {
 	// first prune. See journal/decisions/backfill.md, journal/runs/growth.md and journal/decisions/store.md.
 	Archive   bool `toml:"archive" comment:"Keep everything, and answer queries at any height."`
 	Snapshots bool `toml:"snapshots" comment:"Catch up from a snapshot when that is faster than replay. An archive does only when its peers have pruned its next height."`
+	// WrittenOff ends the wait for peers that may have older history. There are none by default, since a node cannot
+	// tell whether such a peer will return with the only copy. See journal/bugs/history/timer-gave-a-keeper-up.md.
+	WrittenOff []string `toml:"written_off,omitempty" comment:"Validators by name, and followers by key, whose older history is not waited for. What only they have may be lost."`
 }
 
 // Signer configures the signer's record and any remote signer, which dials the node.

@@ -1,0 +1,18 @@
+# A timer or a missing link gave up the only keeper of older history
+
+**Found by.** A reading of the documents at 5083a1bd (K54, K55, K78), and a model-run test of storage (storage-6).
+
+**How it showed.** A new archive skipped all past states when the old one was stopped for 5 s. By the documents, so it did after a validator was away for ten minutes or failed for thirty, or its own disk failed to read for 30 s.
+`status --wait` ended while the only keeper was out of reach, and never ended beside a peer that listed heights and served none.
+
+**Cause.** A validator listed an archive's heights only while that was connected. Elsewhere silence or a timer passed for "no", and the operator had no way to say so.
+
+**Fix.** The timers are gone. An archive's copies wait for every peer that lists the height or has yet to answer. A validator tells an archive that an absent one may have all below its own heights.
+A validator's backfill stays open while an absent validator or archive may have a wanted height. `status` names the peer, and `history.written_off` ends the wait for it.
+An archive's copy no longer passes a height over a read error of the disk.
+
+**Cost.** A dead or lying validator, or one that does not list the archive, keeps a late archive unready until its operator writes that peer off. The same holds for `status --wait` on a validator that misses heights.
+
+**What is left.** A follower's `status --wait` does not wait for an absent validator, which need not admit it. Until a liar is written off, a history has no beginning on a node that misses heights.
+
+**Tests.** `TestAnArchiveSkipsAHeightOnlyOnceEachPeerHasDeclinedItOrIsWrittenOff`, `TestABackfillAwaitsAKeeperUntilThatIsWrittenOff`, `TestAnArchiveSkipsNoHeightThatItsOwnDiskFailsToRead` and `TestANewArchiveFillsItselfFromAnOldOne`.
