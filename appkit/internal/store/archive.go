@@ -27,6 +27,8 @@ const archiveBatchBytes = 1 << 20
 
 var errStateLost = errors.New("state/ is missing or empty; stop the node and put back a copy of state/, however old, or else move the whole directory aside")
 
+var errArchiveOld = errors.New("stop the node and put back a copy of state/ that is no newer, or else move the whole directory aside to run all heights again")
+
 // An archive keeps every committed tree on disk. A node is written after its
 // children and a root after its nodes, so whatever a crash leaves is complete.
 // One goroutine at a time writes it, while any may read.
@@ -70,16 +72,37 @@ func nodeKey(hash trie.Hash) []byte { return append([]byte{nodePrefix}, hash[:].
 
 func (a *archive) oldestHeight() format.Height { return format.Height(a.oldest.Load()) }
 
-// checkUnused fails if the archive has any height but the genesis.
-func (a *archive) checkUnused() error {
+// newestHeight returns zero if the archive has no height but the genesis.
+func (a *archive) newestHeight() (height format.Height, _ error) {
 	it, err := a.db.NewIter(&pebble.IterOptions{LowerBound: heightKey(heightPrefix, 1), UpperBound: []byte{heightPrefix + 1}})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if it.Last() {
-		err = fmt.Errorf("the archive reaches height %d, but %w", heightOf(it.Key()), errStateLost)
+		height = heightOf(it.Key())
 	}
-	return errors.Join(err, it.Close())
+	return height, it.Close()
+}
+
+// checkUnused fails if the archive has any height but the genesis.
+func (a *archive) checkUnused() error {
+	newest, err := a.newestHeight()
+	if newest > 0 {
+		return fmt.Errorf("the archive reaches height %d, but %w", newest, errStateLost)
+	}
+	return err
+}
+
+// checkReaches fails if an archive that is in use has never had the saved state. No replay would bring the heights between.
+func (a *archive) checkReaches(saved state) error {
+	newest, err := a.newestHeight()
+	if err != nil || newest == 0 || newest >= saved.height {
+		return err
+	}
+	if root, err := a.get(nodeKey(saved.tree.Hash())); err != nil || root != nil {
+		return err
+	}
+	return fmt.Errorf("state/ is at height %d and archive/ ends at %d: %w", saved.height, newest, errArchiveOld)
 }
 
 // undoAbove forgets the heights above one. The next write makes that durable.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -39,5 +40,28 @@ func TestAnArchiveDoesNotOpenWithoutTheHeightsInItsNewestLog(t *testing.T) {
 			t.Errorf("%v, and it opens without its last height: %v", damage, err)
 		}
 		must.Do(a.close())
+	}
+}
+
+func TestAnArchiveThatIsOlderThanItsStateDoesNotOpen(t *testing.T) {
+	fs := vfs.NewMem()
+	options := optionsFor(fs, nil)
+	options.Archive = true
+	run := func(value string) {
+		s := open(t, options)
+		commit(t, s, model{"key": value})
+		must.Do(s.Close())
+	}
+	run("old")
+	must.Get(vfs.Clone(fs, fs, "store/archive", "backup"))
+	run("new")
+	must.Do(fs.RemoveAll("store/archive"))
+	must.Get(vfs.Clone(fs, fs, "backup", "store/archive"))
+	s, err := Open(options)
+	if err == nil {
+		must.Do(s.Close())
+	}
+	if !errors.Is(err, errArchiveOld) {
+		t.Errorf("it opens with %v", err)
 	}
 }

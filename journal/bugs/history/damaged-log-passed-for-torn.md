@@ -8,6 +8,7 @@
 
 **Fix.** The number of the last synced batch is noted in the name of an empty file: at every clean stop of history, before each claim, and at each save of an application's archive.
 A store with fewer batches does not open, and deletes nothing. Its error names the file to remove in order to go on without them.
+An `archive/` that was put back whole has its own note, so it is also refused if it ends below `state/` (`TestAnArchiveThatIsOlderThanItsStateDoesNotOpen`).
 
 **Cost.** A rename for each claim and save. A validator with such damage after a clean stop now needs its operator, where it used to catch up.
 The note is not synced, so damage that follows a power loss can still take the last seconds unnoticed.
