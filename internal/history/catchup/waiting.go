@@ -102,16 +102,14 @@ func (b *backfill) left() (left format.Height, obstacle string) {
 func (b *backfill) keepers(height format.Height) (keepers []mesh.Peer) {
 	_, w, _ := b.wants() // The backfill itself meets any fault.
 	w.Anchored = false
-	reach, _ := b.peers.inReach()
+	peers, up := slices.DeleteFunc(b.peers.others(), b.writtenOff), b.peers.network.Up
+	fed := b.source.config.Relayed && slices.ContainsFunc(peers, up) // Its sources fill only a few of the slots.
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.DeleteFunc(b.peers.others(), func(peer mesh.Peer) bool {
-		unasked := !b.peers.network.Up(peer) && (b.exchanges[peer] == nil || b.exchanges[peer].sent.IsZero())
-		if b.source.config.Relayed && unasked && len(reach) > 0 {
-			return true // Its sources fill only a few of the slots.
-		}
+	return slices.DeleteFunc(peers, func(peer mesh.Peer) bool {
 		open, _ := b.planner.Open(w, peer)
-		return b.writtenOff(peer) || !open.Sets[plan.Blocks].Has(height)
+		vacant := fed && !up(peer) && (b.exchanges[peer] == nil || b.exchanges[peer].sent.IsZero())
+		return vacant || !open.Sets[plan.Blocks].Has(height)
 	})
 }
 
