@@ -74,3 +74,23 @@ func TestAFounderWithAnEmptyDiskLearnsOfTheValidatorsThatDialIt(t *testing.T) {
 		AwaitReady(founder)
 	}
 }
+
+func TestAnAmendmentInVoidHeightsIsVoid(t *testing.T) {
+	c := convene(NewNetworkOf(t, BuiltIn("ledger"), 1, 0))
+	v, follower := c.Nodes[0], c.Nodes[1]
+	follower.AwaitHeight(c.AwaitCharter(HasEveryOperator).Start)
+	StopCleanly(follower)
+	void := c.pass(power(v, 2))
+	StopCleanly(v)
+	links := func(of *Node) string { return filepath.Join(of.DataDir(), "links") }
+	Check(t, errors.Join(os.RemoveAll(links(follower)), os.Rename(links(v), links(follower)))) // as if it had fetched them
+	Check(t, errors.Join(os.RemoveAll(v.DataDir()), os.RemoveAll(v.SignerDir()), os.RemoveAll(filepath.Join(follower.DataDir(), "engine"))))
+	Run(t, "recover-signer", "--home", string(v.Home), "--confirm", v.Name, "--void-above", "0")
+	Start(c.Nodes...)
+	AwaitReady(c.Nodes...)
+	for _, node := range c.Nodes {
+		if node.Status().GetCharterStart() == uint64(void.Start) {
+			t.Errorf("%s has the void charter", node.Name)
+		}
+	}
+}

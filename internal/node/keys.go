@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -17,6 +18,8 @@ import (
 	"tidewater.example/megablock/internal/base/durable"
 	"tidewater.example/megablock/internal/base/keyfile"
 )
+
+var errKeysStay = errors.New("the node cannot put its new keys in place: move the files in next/keys/ over those in keys/ before it starts again")
 
 // keyInForce returns the node key by which others know this node now.
 func (n *node) keyInForce() ed25519.PrivateKey { return *n.key.Load() }
@@ -36,8 +39,12 @@ func (n *node) followKeys(ctx context.Context) (err error) {
 				}
 			}
 		case n.awaitsKey(n.book.Now()[slot].NodeKey):
-			if err := n.promoteKeys(n.book.Now()[slot]); err != nil || taken == nil {
-				return cmp.Or(err, errNewKeys)
+			if err := n.promoteKeys(n.book.Now()[slot]); err != nil && taken == nil {
+				return fmt.Errorf("%w: %w", errKeysStay, err)
+			} else if err != nil {
+				n.log.Warn(errKeysStay.Error(), "error", err)
+			} else if taken == nil {
+				return errNewKeys
 			}
 			n.key.Store(new(taken))
 			taken = nil

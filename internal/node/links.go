@@ -158,6 +158,21 @@ func (s *settings) awaitCallers(ctx context.Context, listening *errgroup.Group) 
 	return sources
 }
 
+var errLinksAside = errors.New("links above this node's history have been set aside")
+
+// doubtLinks sets aside the links that a node has fetched ahead of its history, if the certificates of those heights are gone.
+// That is how an operator gives heights up, and what they announced is then void. Otherwise the peers supply them again.
+func (n *node) doubtLinks() error {
+	if n.doubtedLinks || n.consensus.Newest() > 0 || n.executed() == 0 {
+		return nil
+	}
+	if some, err := n.links.SetAsideAbove(n.executed()); err != nil || !some {
+		return err
+	}
+	n.log.Warn(errLinksAside.Error() + ", since its certificates are gone")
+	return errLinksAside
+}
+
 // addresses returns all at which a validator may be, but for this one.
 func (s *settings) addresses() []string {
 	all := slices.Concat(s.config.Mesh.Seeds, slices.Collect(maps.Values(s.config.Mesh.Dial)))

@@ -132,6 +132,29 @@ func (s *Store) read(index int) ([]byte, error) {
 	return link, nil
 }
 
+// SetAsideAbove renames the links that were announced above a height, and reports whether there were any. The store must then be opened again.
+func (s *Store) SetAsideAbove(height format.Height) (some bool, err error) {
+	for index := len(s.book.Charters()) - 1; index >= 0; index-- {
+		encoded, err := s.read(index)
+		if err != nil {
+			return some, err
+		}
+		link, err := format.ParseLink(encoded)
+		if err != nil {
+			return some, err
+		}
+		c, err := certificate.Parse(link.Certificate)
+		if err != nil || c.Height <= height {
+			return some, err
+		}
+		if err := cmp.Or(s.fs.Rename(s.path(index), s.fs.PathJoin(s.dir, fmt.Sprint("aside-of-height-", c.Height))), durable.SyncDir(s.fs, s.dir)); err != nil {
+			return some, err
+		}
+		some = true
+	}
+	return some, nil
+}
+
 // Add keeps a verified link, unless the store has one to its charter. That must otherwise
 // follow the newest. After [genesis.ErrNoRoom] the link is kept for the next [Open].
 func (s *Store) Add(encoded []byte, charter *genesis.Charter) error {

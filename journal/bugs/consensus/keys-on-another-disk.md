@@ -6,7 +6,7 @@
 
 **Cause.** The waiting keys were renamed into place.
 
-**Fix.** They are copied where a rename cannot work, and a start completes that after a crash.
+**Fix.** They are copied where a rename cannot work, and a start completes that after a crash. If `keys/` cannot be written at all, the node says to move them by hand, and goes on if it has taken them up already. No test covers that.
 
 **Cost.** None.
 
