@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/megablock/client"
 	. "tidewater.example/megablock/e2e/harness"
@@ -53,6 +54,9 @@ func TestAValidatorWithoutDataWaitsForItsPeersAndAsksWithItsWaitingKey(t *testin
 	Check(t, errors.Join(os.RemoveAll(v.DataDir()), os.Mkdir(v.DataDir(), 0o700)))
 	Start(v)
 	Await(t, "it to wait", func() bool { return strings.Contains(v.Logs(), "waits for a peer that has one") })
+	if Within(12*time.Second, v.Process.Ended) {
+		t.Fatal("it has taken silence for a denial")
+	}
 	Start(peer)
 	AwaitReady(c.Nodes...)
 }

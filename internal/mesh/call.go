@@ -34,7 +34,10 @@ func (c Class) Answers() int { return 2 * c.Calls() }
 // link failed before the reply came. The peer may have acted on the request.
 var ErrDown = errors.New("the link to the peer is down")
 
-var errConnected = errors.New("that is the address of a peer which is connected")
+var (
+	errConnected  = errors.New("that is the address of a peer which is connected")
+	errOwnAddress = errors.New("that is this node's own address")
+)
 
 // A RemoteError is the text of the error with which a peer answered a call.
 // It is as trustworthy as that peer.

@@ -86,6 +86,9 @@ func (id *identity) dialConfig(l *link) *tls.Config {
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		found, err := id.identify(state)
 		if m := l.peer.mesh; l.peer.id == anybody {
+			if id.directory.Load().names(m.self, keyOf(state)) {
+				return errOwnAddress
+			}
 			if listed := !m.isValidator(m.self) && id.door == nil; listed && err == nil && found.peer.connected.Load() {
 				return errConnected // before this node has shown its key
 			}

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/keyfile"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/history/links"
 	"tidewater.example/megablock/internal/mesh"
@@ -187,11 +188,12 @@ func (s *settings) addresses() []string {
 
 // sourcesAs returns callers that present a key, each over a connection of its own.
 func (s *settings) sourcesAs(key ed25519.PrivateKey, addresses []string) []links.Source {
-	caller, err := mesh.New(mesh.Config{Genesis: s.genesisHash, Key: key})
-	if err != nil {
-		return nil // There is no such key.
+	if key == nil {
+		return nil
 	}
-	return callersOf(caller, addresses)
+	own, presented := format.AddressOf(s.nodeKey), format.AddressOf(key)
+	self := mesh.Validator{Key: own[:], Next: presented[:]} // One of the addresses may be its own.
+	return callersOf(must.Get(mesh.New(mesh.Config{Genesis: s.genesisHash, Key: key, Validators: []mesh.Validator{self}})), addresses)
 }
 
 // sourcesAsSuccessor presents the key that waits, if any. A node that was away while its keys were replaced is admitted only with that.
