@@ -2,8 +2,10 @@ package engine
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -85,19 +87,21 @@ func openEvidence(fs vfs.FS, dir string, rosters *rosters, record *blame.Record,
 	return e, nil
 }
 
-// path returns where a new offence belongs, or "" if its key has been caught before.
-func (e *evidence) path(validator int, height format.Height) string {
-	name := fmt.Sprintf("validator-%d.json", validator)
-	for _, c := range e.caught {
-		if c.Validator != validator {
-			continue
-		}
-		if e.at(c.Height).members[validator].ConsensusKey == e.at(height).members[validator].ConsensusKey {
-			return ""
-		}
-		name = fmt.Sprintf("validator-%d-height-%d.json", validator, height)
+// path returns the file of a validator's last key that was caught.
+func (e *evidence) path(validator int) string {
+	return e.fs.PathJoin(e.dir, fmt.Sprintf("validator-%d.json", validator))
+}
+
+func (e *evidence) save(offence Equivocation) error {
+	data, err := json.MarshalIndent(offence, "", "  ")
+	if err != nil {
+		return err
 	}
-	return e.fs.PathJoin(e.dir, name)
+	former := e.fs.PathJoin(e.dir, fmt.Sprintf("validator-%d-before-%d.json", offence.Validator, offence.Height))
+	if err := e.fs.Rename(e.path(offence.Validator), former); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return durable.ReplaceFile(e.fs, e.path(offence.Validator), data)
 }
 
 // hear notes a statement, and returns the first that was heard of its validator for that position.
@@ -124,20 +128,15 @@ func (e *evidence) report(validator int, at signer.Position, proof [2]Signed) {
 	}
 	e.proven[validator] = appendBounded(e.proven[validator], at, maxHeard)
 	e.metrics.equivocations.Inc()
-	path := e.path(validator, at.Height)
-	if path == "" {
+	keyAt := func(height format.Height) format.Address { return e.at(height).members[validator].ConsensusKey }
+	if slices.ContainsFunc(e.caught, func(c Equivocation) bool { return c.Validator == validator && keyAt(c.Height) == keyAt(at.Height) }) {
 		return
 	}
 	offence := Equivocation{Validator: validator, Height: at.Height, Round: at.Round, Step: at.Step.String(), Proof: proof}
 	e.caught = append(e.caught, offence)
 	e.log.Error("a validator has signed two different blocks: its key is stolen, or runs twice",
-		"validator", e.at(at.Height).members[validator].Name, "position", at, "proof", path)
-
-	data, err := json.MarshalIndent(offence, "", "  ")
-	if err == nil {
-		err = durable.ReplaceFile(e.fs, path, data)
-	}
-	if err != nil {
+		"validator", e.at(at.Height).members[validator].Name, "position", at, "proof", e.path(validator))
+	if err := e.save(offence); err != nil {
 		e.log.Error("cannot save the proof of an equivocation", "error", err)
 	}
 }

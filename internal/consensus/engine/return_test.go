@@ -125,7 +125,7 @@ func TestAnEquivocatorCannotHaveItsFirstStatementForgotten(t *testing.T) {
 func TestADamagedProofOfEquivocationShowsNoOtherHeight(t *testing.T) {
 	bug := knownbug.Expect(t, "a proof's file has no checksum")
 	r, disk := newRoster(testGenesis(1, 1)), vfs.NewMem()
-	path := must.Get(openEvidence(disk, "evidence", r.rosters, nil, nil, nil)).path(1, 5)
+	path := must.Get(openEvidence(disk, "evidence", r.rosters, nil, nil, nil)).path(1)
 	vote := func(block signer.Block) Signed {
 		return r.proof(resign(r, 1, signer.Statement{Position: signer.Position{Height: 5, Step: signer.Prevote}, Block: block, Time: 1}))
 	}
