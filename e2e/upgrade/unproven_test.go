@@ -25,8 +25,10 @@ func TestAnOperatorCannotNameKeysThatItDoesNotHold(t *testing.T) {
 func TestAMoveToAWrongAddressHaltsNoChain(t *testing.T) {
 	bug := knownbug.Expect(t, "a third that moves to wrong addresses halts the chain")
 	c := convene(NewNetworkOf(t, BuiltIn("ledger"), 1, 1))
-	v, wrong := c.Nodes[1], c.Nodes[0].Mesh
-	start := c.pass(client.NodeLeg("move", format.Text(v.Name), format.Text(wrong), format.Text("http://"+v.API))).Start
+	move := func(v, to *Node) format.Leg {
+		return client.NodeLeg("move", format.Text(v.Name), format.Text(to.Mesh), format.Text("http://"+v.API))
+	}
+	start := c.pass(move(c.Nodes[0], c.Nodes[1]), move(c.Nodes[1], c.Nodes[0])).Start
 	c.Nodes[0].AwaitHeight(start - 2)
 	if !Within(8*time.Second, func() bool { return c.Highest() > start+50 }) {
 		bug.Errorf("the move is from height %d, and the chain stands at %d", start, c.Highest())

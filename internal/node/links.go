@@ -17,7 +17,6 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/keyfile"
-	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/history/links"
 	"tidewater.example/megablock/internal/mesh"
@@ -193,7 +192,11 @@ func (s *settings) sourcesAs(key ed25519.PrivateKey, addresses []string) []links
 	}
 	own, presented := format.AddressOf(s.nodeKey), format.AddressOf(key)
 	self := mesh.Validator{Key: own[:], Next: presented[:]} // One of the addresses may be its own.
-	return callersOf(must.Get(mesh.New(mesh.Config{Genesis: s.genesisHash, Key: key, Validators: []mesh.Validator{self}})), addresses)
+	caller, err := mesh.New(mesh.Config{Genesis: s.genesisHash, Key: key, Validators: []mesh.Validator{self}})
+	if err != nil {
+		return nil
+	}
+	return callersOf(caller, addresses)
 }
 
 // sourcesAsSuccessor presents the key that waits, if any. A node that was away while its keys were replaced is admitted only with that.
