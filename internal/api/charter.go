@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
@@ -17,8 +18,9 @@ const linksBytes = 1 << 20
 
 // GetLinks implements the service.
 func (s *Server) GetLinks(ctx context.Context, request *connect.Request[apiv1.GetLinksRequest]) (*connect.Response[apiv1.GetLinksResponse], error) {
+	// A link is true for good, so a node that is not current leaves out only the proof that none is missing.
 	c, err := s.certificateFor(ctx, &apiv1.GetRootsRequest{MinHeight: request.Msg.GetMinHeight()})
-	if err != nil {
+	if err != nil && (request.Msg.GetMinHeight() > 0 || int(request.Msg.GetFirst()) >= len(s.history.Book().Charters())) {
 		return nil, err
 	}
 	release, err := s.work(ctx, following)
@@ -26,15 +28,11 @@ func (s *Server) GetLinks(ctx context.Context, request *connect.Request[apiv1.Ge
 		return nil, err
 	}
 	defer release()
-	record, err := s.history.Record(c.Height)
-	if err != nil {
-		return nil, err
-	}
-	response := &apiv1.GetLinksResponse{Height: uint64(c.Height), Certificate: c.Bytes}
-	if head, charter := record.Hashes(); charter == (format.Hash{}) {
-		response.Head = record.Head()
-	} else {
-		response.NodeHashes = slices.Concat(head[:], charter[:])
+	response := new(apiv1.GetLinksResponse)
+	if c != nil {
+		if response, err = s.proveCharter(c); err != nil {
+			return nil, err
+		}
 	}
 	for index, size := int(request.Msg.GetFirst()), 0; size < linksBytes; index++ {
 		link, err := s.history.Link(index)
@@ -46,6 +44,21 @@ func (s *Server) GetLinks(ctx context.Context, request *connect.Request[apiv1.Ge
 		response.Links, size = append(response.Links, link), size+len(link)
 	}
 	return connect.NewResponse(response), nil
+}
+
+// proveCharter returns a reply that shows which charter was the newest at a certificate's height.
+func (s *Server) proveCharter(c *certificate.Certificate) (*apiv1.GetLinksResponse, error) {
+	record, err := s.history.Record(c.Height)
+	if err != nil {
+		return nil, err
+	}
+	response := &apiv1.GetLinksResponse{Height: uint64(c.Height), Certificate: c.Bytes}
+	if head, charter := record.Hashes(); charter == (format.Hash{}) {
+		response.Head = record.Head()
+	} else {
+		response.NodeHashes = slices.Concat(head[:], charter[:])
+	}
+	return response, nil
 }
 
 // awaitOwnState waits until the node's own state may answer as the newest, at least at a height.
