@@ -15,7 +15,7 @@ export function lastBefore(list, t) { // the index, in a list that rises by t1
 export const fatesOf = (e) => e.reply?.fates ?? (e.reply?.fate ? [e.reply.fate] : []), life = (e) => e.born && `${e.node} ${e.born}`;
 // A reply that only a current node may give: api.md, "Heights", and operations.md, "Phases".
 export const ofTheNewest = (e) => e.reply && !e.stream && (e.call === "GetStatus" ? e.reply.ready || e.reply.admitting || /LIVE|DEGRADED|STALLED/.test(e.reply.phase)
-  : e.call === "Submit" || e.call === "GetReceipts" ? fatesOf(e).some((f) => /PENDING|UNKNOWN/.test(f.state)) : !e.request.height);
+  : e.call === "Submit" || e.call === "GetReceipts" ? fatesOf(e).some((f) => /PENDING|UNKNOWN/.test(f.state)) : e.call === "GetLinks" ? !!e.reply.certificate : !e.request.height);
 
 export function standing({ genesis, nodes, events, calls, cut, narrow, half }, { settled, decided }) {
   const { result, expect, count, note } = verdicts(events), about = (e) => nodes[e.node.split("-")[0]];
