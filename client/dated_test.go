@@ -116,7 +116,7 @@ func TestALateLinkLowersTheHeightOnlyIfItDisprovesTheCertificate(t *testing.T) {
 	})
 }
 
-// A chronicler is a node at height 500, which says that one transaction of height 5 has used reference 7.
+// A chronicler is a node at height 500, which says that one transaction of height 5 has used reference 7, or that none has.
 type chronicler struct {
 	apiv1connect.UnimplementedNodeServiceHandler
 	*dynasty
@@ -147,6 +147,9 @@ func (c chronicler) GetRoots(_ context.Context, r *connect.Request[apiv1.GetRoot
 }
 
 func (c chronicler) GetHistory(context.Context, *connect.Request[apiv1.GetHistoryRequest]) (*connect.Response[apiv1.GetHistoryResponse], error) {
+	if c.tx == nil {
+		return connect.NewResponse(&apiv1.GetHistoryResponse{Height: 500, Next: "1", Done: true}), nil
+	}
 	receipt := &apiv1.Receipt{Height: 5, Proof: c.results().Receipt(5, format.NodePart, 0, 0).Append(nil)}
 	return connect.NewResponse(&apiv1.GetHistoryResponse{
 		Height: 500, Next: "1", Done: true, Entries: []*apiv1.HistoryEntry{{Transaction: c.tx.Bytes, Receipt: receipt}},
@@ -206,5 +209,19 @@ func TestAPastQuorumCannotForgeTheFateOfAReference(t *testing.T) {
 			}
 			ts.Concludes(t, `^"applied"$`, &g, 0, ts.Question{"reference", holder[:], 7})
 		})
+	}
+}
+
+func TestOneNodeCannotHideAReferenceFromTypeScript(t *testing.T) {
+	t.Parallel()
+	d := newDynasty()
+	d.amend(100)
+	tx := must.Get(format.Draft{Genesis: d.Genesis().Hash(), Expiry: 15, Legs: []format.Leg{{App: "a"}}, Sections: format.Sections{Reference: 7}}.Sign(newKey(0)))
+	holder := tx.Sender()
+	for want, used := range map[string]*format.Tx{"applied": tx, "none": nil} {
+		g := *d.Genesis()
+		g.Validators = slices.Clone(g.Validators)
+		g.Validators[0].API, g.Validators[1].API = chronicler{dynasty: d, tx: used}.serve(t), chronicler{dynasty: d}.serve(t)
+		ts.Concludes(t, `^"`+want, &g, 1, ts.Question{"reference", holder[:], 7})
 	}
 }

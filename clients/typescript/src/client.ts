@@ -8,14 +8,16 @@ import type { Address } from "./format/values.js";
 import type { SubBlock } from "./gen/megablock/api/v1/api_pb.js";
 import { Chain } from "./net/chain.js";
 import { type Fate, Fates } from "./net/fates.js";
+import { findNewest, type Page, type Paging, readPage } from "./net/histories.js";
 import type { Access, Endpoint, Node } from "./net/node.js";
-import { type Limits, NotYet, Router, sleep } from "./net/router.js";
+import { type Limits, NotYet, Router } from "./net/router.js";
 import { Sender } from "./net/sender.js";
+import { after, sleep } from "./net/timers.js";
 import { ReferenceTurns, SharedSigning } from "./queues.js";
 import type { Query, Row, Schema } from "./schema.js";
 import { bodyFor, draft, signTogether, type Transaction } from "./signing.js";
 import type { Certificate } from "./verify/certificate.js";
-import { type Entry, placeOf, type Subject, verifyPage } from "./verify/history.js";
+import { type Entry, placeOf, type Subject } from "./verify/history.js";
 import { type Megablock, verifyMegablock, verifyOrdered } from "./verify/megablock.js";
 import { verifyRead } from "./verify/state.js";
 import { type Receipt, Verifier } from "./verify/verifier.js";
@@ -52,22 +54,7 @@ export interface SubmitOptions extends Limits {
   onSigned?: (transaction: SignedTransaction) => unknown;
 }
 
-export interface HistoryOptions extends Limits {
-  /** A height, or the `next` of an earlier page from any node. */
-  cursor?: string;
-  newestFirst?: boolean;
-  limit?: number;
-  /** Waits up to 2 s for a first entry. */
-  wait?: boolean;
-}
-
-/** Every entry is verified. That none is left out, and that the page is the last, is one node's word. */
-export interface Page {
-  entries: Entry[];
-  next: string;
-  done: boolean;
-  oldestHeight: number;
-}
+export type HistoryOptions = Limits & Paging;
 
 /** A client of one network. It believes the genesis, and what it can verify from there. */
 export class Client {
@@ -163,11 +150,11 @@ export class Client {
     const holder = "proposal" in transaction ? transaction.proposal.body.parties[0] : legs[0]?.party;
     if (!reference) return settle();
     const waiting = new AbortController();
-    const [timer, stop] = [setTimeout(() => waiting.abort(late()), timeoutMs), () => waiting.abort(signal?.reason)];
+    const [cancel, stop] = [after(timeoutMs, () => waiting.abort(late())), () => waiting.abort(signal?.reason)];
     signal?.addEventListener("abort", stop);
     if (signal?.aborted) stop();
     return this.#references.take((holder?.account ?? transaction.key.address).hex, waiting.signal, settle).finally(() => {
-      clearTimeout(timer);
+      cancel();
       signal?.removeEventListener("abort", stop);
     });
   }
@@ -271,28 +258,10 @@ export class Client {
   }
 
   /** A page of the transactions that touched an account or an application. */
-  async history(subject: Subject, { cursor, newestFirst = false, limit = 20, wait, ...limits }: HistoryOptions = {}): Promise<Page> {
-    if (cursor) placeOf(cursor);
-    if ("application" in subject) await this.#part(subject.application, limits);
-    const whose = "application" in subject ? subject : { account: subject.account.hex, reference: subject.reference };
-    return this.#ask(limits, readHedgeMs + (wait ? historyWaitMs : 0), async (node, signal) => {
-      const minHeight = BigInt(this.height);
-      const reply = await node.api.getHistory({ ...whose, cursor, newestFirst, limit, wait, minHeight, proof: {} }, { signal });
-      proven(reply.height >= minHeight && reply.entries.length <= (limit || 20), "the page is stale or too long");
-      // A cursor from the future would make a subscriber skip all that comes until then.
-      await this.#chain.confirm(node, Number(reply.height));
-      const entries: Entry[] = [];
-      for (const sent of reply.entries) {
-        const transaction = decodeTransaction(sent.transaction);
-        const receipt = await this.#chain.receipt(node, transaction.id, sent.receipt, reply.certificates);
-        await this.#chain.checkDated(transaction, receipt, "account" in subject && Boolean(subject.reference), signal);
-        entries.push({ transaction: transaction.body, receipt });
-      }
-      verifyPage(subject, entries, cursor, reply, newestFirst);
-      // The next page comes from elsewhere, or one node could keep its reader paging for ever.
-      if (entries.length === 0 && !reply.done) this.#chain.router.blame(node, new Unanswered("the page is empty"));
-      return { entries, next: reply.next, done: reply.done, oldestHeight: Number(reply.oldestHeight) };
-    });
+  async history(subject: Subject, options: HistoryOptions = {}): Promise<Page> {
+    if (options.cursor) placeOf(options.cursor);
+    if ("application" in subject) await this.#part(subject.application, options);
+    return this.#ask(options, readHedgeMs + (options.wait ? historyWaitMs : 0), (node, signal) => readPage(this.#chain, node, subject, options, signal));
   }
 
   /**
@@ -307,16 +276,11 @@ export class Client {
     }
   }
 
-  /** The transaction that used a reference of an account. That there is none is one node's word, about the heights that it keeps. */
-  async reference(account: Address, reference: bigint, { timeoutMs = readMs, signal }: Limits = {}): Promise<Entry | undefined> {
+  /** The transaction that used a reference of an account. That there is none is the word of over a third of the power, about the heights that they keep. */
+  async reference(account: Address, reference: bigint, limits: Limits = {}): Promise<Entry | undefined> {
     wellFormed(reference > 0n, "a reference is not zero");
-    const deadline = performance.now() + timeoutMs;
-    for (let cursor: string | undefined; performance.now() < deadline; ) {
-      const page = await this.history({ account, reference }, { timeoutMs: Math.ceil(deadline - performance.now()), signal, cursor, newestFirst: true, limit: 1 });
-      if (page.entries.length > 0 || page.done) return page.entries.at(0);
-      cursor = page.next;
-    }
-    throw new Unanswered(`the pages of the history did not end within ${timeoutMs} ms`);
+    await this.#refresh(limits);
+    return this.#persist((signal) => findNewest(this.#chain, { account, reference }, signal), limits);
   }
 
   /** Ends all calls and connections. */
@@ -347,8 +311,8 @@ export class Client {
   }
 
   /** Repeats work that chooses its own nodes. */
-  #persist<T>(work: () => Promise<T>, { timeoutMs = readMs, signal }: Limits): Promise<T> {
-    const attempt = () => work().catch((cause: Error) => Promise.reject(new NotYet(cause.message, { cause })));
+  #persist<T>(work: (signal: AbortSignal) => Promise<T>, { timeoutMs = readMs, signal }: Limits): Promise<T> {
+    const attempt = (_: Node, signal: AbortSignal) => work(signal).catch((cause: Error) => Promise.reject(new NotYet(cause.message, { cause })));
     return this.#chain.router.race({ attempt, hedgeMs: timeoutMs, timeoutMs, signal });
   }
 

@@ -1,11 +1,12 @@
 // The guide is docs/use/guide-typescript.md.
-export { Client, type Config, type HistoryOptions, type Page, type ReadOptions, type SubmitOptions } from "./client.js";
+export { Client, type Config, type HistoryOptions, type ReadOptions, type SubmitOptions } from "./client.js";
 export { Forged, Lapsed, Malformed, Refused, Unanswered, Unsettled } from "./errors.js";
 export { hex, textOf } from "./format/bytes.js";
 export { type Charter, type Genesis, parseGenesis, type Validator } from "./format/genesis.js";
 export type { Outcome, Output } from "./format/results.js";
 export { type Body, decodeTransaction, Feed, type Leg, leg, type Party, Policy, showLeg, type SignedTransaction } from "./format/transaction.js";
 export { Address, type Call, decodeCall, decodeValues, encodeCall, parseCall, showCall, showValue, type Value } from "./format/values.js";
+export type { Page } from "./net/histories.js";
 export type { Endpoint } from "./net/node.js";
 export type { Limits } from "./net/router.js";
 export { type Application, application, type Query, query, type Row, row, type Schema } from "./schema.js";

@@ -28,7 +28,7 @@ export class Key implements Signer {
 
 /** Has legs act for an account whose lock is a policy, or one key. Name the account if its keys have been replaced. */
 export function actingFor(keys: Policy | Address, account?: Address): (leg: Leg) => Leg {
-  const policy = keys instanceof Policy ? keys : new Policy(1, [keys]);
+  const policy = keys instanceof Policy ? keys : new Policy(1, [keys], { asItIs: true });
   const party = { account: account ?? policy.lock, policy };
   return (leg) => ({ ...leg, party });
 }

@@ -1,11 +1,17 @@
-// What happens to a transaction before it leaves. These need no network.
+// What a client seals, and how long it waits. These need no network.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setImmediate as idle } from "node:timers/promises";
-import { actingFor, Client, Key, leg, parseGenesis, Proposal, Unanswered } from "../src/index.js";
+import { actingFor, Client, Key, leg, parseGenesis, Policy, Proposal, Unanswered } from "../src/index.js";
+import { Chain } from "../src/net/chain.js";
+import { Router } from "../src/net/router.js";
 import { ReferenceTurns } from "../src/queues.js";
 import { draft } from "../src/signing.js";
+import { Verifier } from "../src/verify/verifier.js";
 
 const genesis = parseGenesis(readFileSync(new URL("../../../../genesis/testdata/founded.json", import.meta.url), "utf8"));
 const [sponsor, customer] = [1, 2].map((byte) => new Key(new Uint8Array(32).fill(byte)));
@@ -41,4 +47,38 @@ test("a reference waits for its turn no longer than its timeout or its signal", 
   await assert.rejects(stopped, /never mind/);
   assert.equal(signings, 16);
   client.close();
+});
+
+test("a policy refuses a member that is no key", () => {
+  const bank = new Policy(2, [sponsor.address, customer.address]);
+  assert.throws(() => new Policy(2, [sponsor.address, bank.lock]), /is no key/);
+});
+
+test("a timeout may be of any length", async () => {
+  const router = new Router(new Verifier(genesis), [{ url: "http://node.invalid" }], {});
+  for (const timeoutMs of [2 ** 31, Infinity]) {
+    assert.equal(await router.race({ timeoutMs, hedgeMs: timeoutMs, attempt: () => new Promise((answer) => setTimeout(answer, 5, "late")) }), "late");
+  }
+});
+
+test("a call for links lasts for as long as they come", async (t) => {
+  const server = createServer().listen(0, "127.0.0.1");
+  t.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  t.mock.timers.enable({ apis: ["setInterval", "setTimeout"] });
+  const verifier = new Verifier(genesis);
+  const router = new Router(verifier, [{ url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, http1: true }], {});
+  const [node] = router.nodes;
+  let ended = false;
+  const call = new Chain(verifier, router).follow(node).catch(() => (ended = true));
+  const [, reply] = (await once(server, "request")) as [unknown, ServerResponse];
+  reply.setHeader("Content-Type", "application/proto");
+  for (let sent = 1; sent <= 5; sent++) {
+    reply.write(new Uint8Array(1 << 20));
+    while (!ended && !(node.linkBytes >= sent << 20)) await idle();
+    t.mock.timers.tick(10_000);
+  }
+  assert.equal(ended, false);
+  t.mock.timers.tick(10_000);
+  await call;
 });

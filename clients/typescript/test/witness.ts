@@ -81,7 +81,7 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
   },
   schema: (application: string) => client().schema(application),
   history: (account: string, cursor: string) => client().history({ account: new Address(bytes(account)) }, { cursor }),
-  reference: async (account: string, reference: number) => (await client().reference(new Address(bytes(account)), BigInt(reference), patient))?.receipt.outcome.status,
+  reference: async (account: string, reference: number) => (await client().reference(new Address(bytes(account)), BigInt(reference), patient))?.receipt.outcome.status ?? "none",
   // Each step is a link, or a height and its certificate. The answer has the verifier's height after each, or 0 if it refused the step.
   heights: (steps: (string | [number, string])[]) => {
     const verifier = new Verifier(genesis);

@@ -1,3 +1,4 @@
+import { ed25519 } from "@noble/curves/ed25519";
 import { wellFormed } from "../errors.js";
 import { compare, decode, hash, hex, type Reader, tag, utf8, Writer, zeros } from "./bytes.js";
 import { type Path, readPath, writePath } from "./merkle.js";
@@ -9,11 +10,23 @@ const maxSeals = 32;
 const maxFeeds = 64;
 const maxPath = 10;
 
+/** Whether an address is a point of the curve's prime order, as every key is. So is one in sixteen of all others. */
+function isKey({ bytes }: Address): boolean {
+  try {
+    const point = ed25519.Point.fromHex(bytes);
+    return point.isTorsionFree() && !point.isSmallOrder();
+  } catch {
+    return false;
+  }
+}
+
 /** Any `threshold` of some keys. */
 export class Policy {
   readonly keys: readonly Address[];
 
-  constructor(readonly threshold: number, keys: readonly Address[]) {
+  /** It refuses a member that can be no key, such as most other policies' locks, unless it is to take a policy as it already is. */
+  constructor(readonly threshold: number, keys: readonly Address[], { asItIs = false } = {}) {
+    for (const key of asItIs ? [] : keys) wellFormed(isKey(key), `${key} cannot be in a policy: it is no key, so it is mistyped or stands for several`);
     this.keys = keys.toSorted((a, b) => compare(a.bytes, b.bytes));
     wellFormed(keys.length <= maxSeals && threshold >= 1 && threshold <= keys.length, "a policy has 1 to 32 keys, and a threshold from 1 to their number");
     wellFormed(new Set(keys.map((key) => key.hex)).size === keys.length, "a policy has a key twice");
@@ -143,7 +156,7 @@ export function readBody(r: Reader): Body {
   };
   const takes = (section: number) => r.left !== 64 && r.takes(section); // the last 64 bytes are the signature
   if (takes(1)) {
-    body.parties = r.list(() => ({ account: address(), policy: new Policy(r.u8(), r.list(address, maxSeals)) }), maxLegs);
+    body.parties = r.list(() => ({ account: address(), policy: new Policy(r.u8(), r.list(address, maxSeals), { asItIs: true }) }), maxLegs);
     for (const leg of body.legs) leg.party = body.parties[r.u8()];
   }
   if (takes(2)) body.reference = r.uint();

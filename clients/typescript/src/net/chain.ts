@@ -16,6 +16,19 @@ export const callMs = 10_000;
 const patienceMs = 3000;
 const pollIntervals = 8;
 const pollMs = 500;
+/** A charter can have megabytes, so a call for links goes on for as long as this much comes in each `callMs`. */
+const leastLinkBytes = 64 << 10;
+
+function whileLinksCome<T>(node: Node, call: (signal: AbortSignal) => Promise<T>): Promise<T> {
+  const stalled = new AbortController();
+  let heard = node.linkBytes;
+  const watch = setInterval(() => {
+    if (node.linkBytes < heard + leastLinkBytes) stalled.abort(new Unanswered(`the node has sent next to nothing for ${callMs} ms`));
+    heard = node.linkBytes;
+  }, callMs);
+  stalled.signal.addEventListener("abort", () => clearInterval(watch)); // An interceptor need not heed the signal.
+  return call(stalled.signal).finally(() => clearInterval(watch));
+}
 
 export class Chain {
   // These are by the wall clock, which also runs while a laptop sleeps.
@@ -31,10 +44,10 @@ export class Chain {
   }
 
   /** Learns a node's newest height, and all charters up to there, unless that is below the least. */
-  async follow(node: Node, timeoutMs = callMs, least?: number): Promise<void> {
+  async follow(node: Node, timeoutMs?: number, least?: number): Promise<void> {
     for (const { verifier } = this; ; ) {
       const [first, began] = [verifier.charters.length - 1, performance.now()];
-      const reply = await node.api.getLinks({ first }, { timeoutMs });
+      const reply = await whileLinksCome(node, (signal) => node.api.getLinks({ first }, { timeoutMs, signal }));
       node.roundTripMs = performance.now() - began;
       reply.links.forEach((link, i) => verifier.addLink(first + i, link));
       if (reply.links.length > 0) continue; // there may be more

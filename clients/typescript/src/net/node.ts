@@ -35,6 +35,8 @@ export class Node {
   readonly connection: Connection;
   roundTripMs = Infinity;
   avoidedUntil = 0;
+  /** How many bytes of links it has sent. */
+  linkBytes = 0;
 
   constructor(readonly endpoint: Endpoint, { tls, interceptors = [] }: Access) {
     const { url, token, http1 } = endpoint;
@@ -44,7 +46,9 @@ export class Node {
       interceptors = [...interceptors, (next) => (request) => (request.header.set("Authorization", `Bearer ${token}`), next(request))];
     }
     this.connection = dial({ url, tls, http1 });
-    this.api = createClient(NodeService, transport(this.connection.http, url, interceptors, replyBytes));
+    this.api = createClient(NodeService, transport(this.connection.http, url, interceptors, replyBytes, (method, bytes) => {
+      if (method === NodeService.method.getLinks) this.linkBytes += bytes;
+    }));
     this.bulk = createClient(NodeService, transport(this.connection.http, url, interceptors, pageBytes));
   }
 }

@@ -3,6 +3,7 @@ import { Refused, Unanswered, wellFormed } from "../errors.js";
 import { ErrorCode } from "../gen/megablock/api/v1/error_pb.js";
 import type { Verifier } from "../verify/verifier.js";
 import { type Access, type Endpoint, explain, Node } from "./node.js";
+import { after } from "./timers.js";
 
 const avoidMs = 10_000;
 /** Nodes within this of the quickest eighth are as good as those. */
@@ -56,7 +57,7 @@ export class Router {
   get nodes(): Node[] {
     const { verifier } = this;
     const listed = () => [...new Set([verifier.charterAt(verifier.height), verifier.newest])].flatMap((charter) => charter.validators)
-      .filter((v) => v.power > 0n && URL.canParse(v.api)).map((v): Endpoint => ({ url: v.api }));
+      .filter((v) => v.power > 0n && /^https?:/i.test(v.api) && URL.canParse(v.api)).map((v): Endpoint => ({ url: v.api }));
     return [...new Set((this.endpoints ?? listed()).map((endpoint) => {
       const node = this.#nodes.get(endpoint.url) ?? new Node(endpoint, this.access);
       this.#nodes.set(endpoint.url, node);
@@ -98,11 +99,11 @@ export class Router {
       const failures = new Map<Node, unknown>();
       let [failed, hedged] = [0, 0];
       let last: unknown;
-      let timer: ReturnType<typeof setTimeout> | undefined;
+      let cancelNext = () => {};
 
       const end = (settle: () => void) => {
-        clearTimeout(timer);
-        clearTimeout(deadline);
+        cancelNext();
+        cancelDeadline();
         signal?.removeEventListener("abort", aborted);
         this.#cancels.delete(fail);
         over.abort("the request is over");
@@ -110,11 +111,11 @@ export class Router {
       };
       const fail = (reason: unknown) => end(() => reject(reason));
       const aborted = () => fail(signal?.reason);
-      const after = (ms: number, then: () => void) => {
-        clearTimeout(timer);
-        timer = setTimeout(then, ms);
+      const next = (ms: number, then: () => void) => {
+        cancelNext();
+        cancelNext = after(ms, then);
       };
-      const awaitHedge = () => after(Math.min(hedgeMs * 2 ** hedged, Math.max(hedgeMs, longestHedgeMs)), () => {
+      const awaitHedge = () => next(Math.min(hedgeMs * 2 ** hedged, Math.max(hedgeMs, longestHedgeMs)), () => {
         if (hedged++ === 0 && this.#hedges < 1) return awaitHedge();
         this.#hedges = Math.max(0, this.#hedges - 1);
         another();
@@ -142,11 +143,11 @@ export class Router {
           this.blame(node, failure);
           const verdict = failure instanceof Refused && this.#confirmed(failure, failures);
           if (verdict) return fail(verdict);
-          after(pauseMs(failure, failed++, failures.size < this.nodes.length), another);
+          next(pauseMs(failure, failed++, failures.size < this.nodes.length), another);
         });
       };
 
-      const deadline = setTimeout(() => fail(new Unanswered(`no verified answer within ${timeoutMs} ms${last ? `: ${String(last)}` : ""}`, { cause: last })), timeoutMs);
+      const cancelDeadline = after(timeoutMs, () => fail(new Unanswered(`no verified answer within ${timeoutMs} ms${last ? `: ${String(last)}` : ""}`, { cause: last })));
       if (this.#closed ?? signal?.aborted) return fail(this.#closed ?? signal?.reason);
       signal?.addEventListener("abort", aborted);
       this.#cancels.add(fail);
@@ -176,17 +177,6 @@ export class Router {
     for (const node of this.#nodes.values()) node.connection.close();
   }
 }
-
-/** Resolves with true after some time, or with false at the signal. */
-export const sleep = (ms: number, signal?: AbortSignal): Promise<boolean> => new Promise((resolve) => {
-  const wake = () => {
-    clearTimeout(timer);
-    signal?.removeEventListener("abort", wake);
-    resolve(!signal?.aborted);
-  };
-  const timer = setTimeout(wake, signal?.aborted ? 0 : ms);
-  signal?.addEventListener("abort", wake);
-});
 
 const anyOf = <T>(list: T[]): T => list[Math.floor(Math.random() * list.length)];
 

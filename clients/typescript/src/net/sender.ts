@@ -6,8 +6,9 @@ import type { Receipt } from "../verify/verifier.js";
 import type { Chain } from "./chain.js";
 import type { Fates } from "./fates.js";
 import { explain, type Node } from "./node.js";
-import { NotYet, sleep } from "./router.js";
+import { NotYet } from "./router.js";
 import { SubmitStream } from "./stream.js";
+import { sleep } from "./timers.js";
 
 /** A node waits 30 s for a receipt. */
 const waitMs = 40_000;

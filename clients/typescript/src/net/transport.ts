@@ -12,13 +12,16 @@ const weights = { message: 128, bytes: 24, number: 8 };
 const slack = 16 << 20;
 const errorBytes = 64 << 10;
 
-export function transport(http: UniversalClientFn, baseUrl: string, interceptors: Interceptor[], maxBytes: number): Transport {
+export function transport(http: UniversalClientFn, baseUrl: string, interceptors: Interceptor[], maxBytes: number, hear?: (method: DescMethod, bytes: number) => void): Transport {
   return createTransport({
     async httpClient(request) {
       const method = NodeService.methods.find(({ name }) => request.url.endsWith(`/${name}`));
       if (!method) throw new ConnectError(`a node has no ${request.url}`, Code.Unimplemented);
       const response = await http(request);
-      return { ...response, body: weighed(response, method, maxBytes) };
+      const body = (async function* () {
+        for await (const chunk of response.body) yield (hear?.(method, chunk.length), chunk);
+      })();
+      return { ...response, body: weighed({ ...response, body }, method, maxBytes) };
     },
     baseUrl,
     interceptors,
