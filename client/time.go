@@ -20,13 +20,22 @@ const awaitedTime = 3 * time.Second
 // It has verified the certificates of that height and the next, so every client finds the same one.
 // It ignores o.Height, and takes a few calls of [Client.Roots].
 func (c *Client) HeightAt(ctx context.Context, moment time.Time, o ReadOptions) (format.Height, error) {
-	return searchTime(moment.UnixMilli(), c.genesis.BlockInterval.Duration, func(height format.Height) (*format.Manifest, error) {
+	at := func(height format.Height) (*format.Manifest, error) {
 		o.Height = height
 		certificate, err := c.Roots(ctx, o)
 		if err != nil {
 			return nil, err
 		}
 		return certificate.Manifest, nil
+	}
+	return searchTime(moment.UnixMilli(), c.genesis.BlockInterval.Duration, func(height format.Height) (*format.Manifest, error) {
+		// Any height after the moment will do for the newest, which no node can tell while the chain stands still.
+		if seen := max(c.minHeight, c.Height()); height == 0 && seen > 0 {
+			if m, err := at(seen); err == nil && m.Time > moment.UnixMilli() {
+				return m, nil
+			}
+		}
+		return at(height)
 	})
 }
 

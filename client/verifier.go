@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
+
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/consensus/certificate"
@@ -56,6 +58,7 @@ type Verifier struct {
 	unsaved [][]byte   // the last of its links; guarded by linking
 	// lacking is called when a certificate names an unknown roster, and entered for each new highest height. Either may be nil.
 	lacking, entered func()
+	searches         singleflight.Group
 }
 
 // NewVerifier returns a verifier for a network. For the heights after a change of validators it needs [Verifier.Links].
@@ -77,16 +80,25 @@ func (v *Verifier) Certificate(height format.Height, evidence []byte) (*Certific
 	charters := len(v.book.Charters())
 	verified, err := v.verify(height, evidence)
 	for v.lacking != nil && errors.Is(err, certificate.ErrUnknownRoster) {
-		if len(v.book.Charters()) == charters {
-			v.lacking()
-		}
-		if len(v.book.Charters()) == charters {
+		if v.search(charters); len(v.book.Charters()) == charters {
 			break
 		}
 		charters = len(v.book.Charters())
 		verified, err = v.verify(height, evidence)
 	}
 	return verified, err
+}
+
+// search looks for more than so many charters. All who want that at once share the search, or a liar could queue one for each
+// of its replies. One that began before the caller came may have missed a new link, so the caller then stays for the next.
+func (v *Verifier) search(charters int) {
+	for joined, own := 0, false; joined < 2 && !own && len(v.book.Charters()) == charters; joined++ {
+		_, _, _ = v.searches.Do("", func() (any, error) {
+			own = true
+			v.lacking()
+			return nil, nil
+		})
+	}
 }
 
 // suffices reports whether a kept certificate spares looking at evidence. One that past validators may have forged must not shut out the true one.

@@ -95,6 +95,7 @@ func TestThePageSendsOnDevAndVerifiesWhatItShows(t *testing.T) {
 		{bundle, `"applied"`, `"rejected"`, "the proven outcome is “applied”"},
 		{bundle, "USD 5000000", "USD 9000000", "the proven call is “withdraw USD 5000000”"},
 		{account, "99995000000", "99999000000", "the proven value in ledger"},
+		{account, "99995.00 USD", "666.00 USD", "the proven value in ledger is “99995.00 USD”"},
 	} {
 		p.do(chromedp.Navigate(retell(t, n.Nodes[0], lie.said, lie.told) + "/" + lie.view))
 		p.see(".proof", "False:", lie.verdict)
@@ -129,7 +130,7 @@ func TestThePageDrawsWhatItCallsVerifiedFromTheProof(t *testing.T) {
 	payment := viewOf(client.Leg("ledger", "transfer", Payee.Value(), format.Text("USD"), format.Uint(1_250_000)))
 	p := openTab(t, browser, "http://"+n.Nodes[0].API)
 	for _, c := range []struct{ view, truth, told string }{
-		{"/#/account/" + Payee.String(), "1.25 USD", "666.00 USD"},
+		{"/#/account/" + Payee.String(), "1.25 USD", "a great many USD"},
 		{payment, "invoice 17", "invoice 18"},
 		{viewOf(client.Leg("ledger", "long", format.Text(strings.Repeat("a", 390)), format.Uint(1234567890))), "1234567890", ""},
 		{viewOf(client.Leg("ledger", "bell", format.Text("\a"))), `\u0007`, ""},

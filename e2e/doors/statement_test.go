@@ -17,14 +17,18 @@ import (
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
-// The mint issues whatever it is asked for, with two decimals.
+// The mint issues whatever it is asked for, with two decimals. Its second release has one more method.
 func init() {
 	if os.Getenv("MEGABLOCK_APPLICATION") != "mint" {
 		return
 	}
-	appkit.Main(appkit.App{Name: "mint", Schema: appkit.Schema{appkit.AssetDecimals(2)}, Run: appkit.Methods{
+	methods := appkit.Methods{
 		"issue": appkit.Method(func(leg *appkit.Leg, amount uint64) error { leg.Give("mint-A", amount); return nil }),
-	}.Run})
+	}
+	if os.Getenv("MINT_IS_UPGRADED") != "" {
+		methods["strike"] = methods["issue"]
+	}
+	appkit.Main(appkit.App{Name: "mint", Schema: appkit.Schema{appkit.AssetDecimals(2)}, Run: methods.Run})
 	os.Exit(0)
 }
 
@@ -58,4 +62,15 @@ func TestAnIndexerAwaitsItsNodeAndAStatementHasTheIssuersDecimals(t *testing.T) 
 		})
 		return err == nil && len(answer.GetFields()) == 1 && answer.GetFields()[0].GetText() == "500.00 mint-A"
 	})
+
+	// Now only the home has the charter's schema.
+	StopCleanly(node)
+	node.Configure(func(c *config.Config) {
+		c.Applications = map[string]config.Application{"mint": {Command: []string{"env", "MINT_IS_UPGRADED=yes", Self(t)}}}
+	})
+	Start(node)
+	AwaitReady(node)
+	must.Get(n.Client.Submit(Patient(t), SignedBy(Alice, client.Leg("mint", "issue", format.Uint(25)), deposit)))
+	Run(t, append([]string{"index", "--once"}, flags...)...)
+	WantText(t, Run(t, append([]string{"statement", Payee.Checksummed(), "--csv"}, flags...)...), ",mint-A,0.25,500.25,")
 }

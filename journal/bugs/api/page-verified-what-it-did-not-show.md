@@ -6,6 +6,6 @@ A node changed a reply's `fields`, and the page showed 666.00 USD above "Verifie
 
 **Cause.** It showed `fields`, judged absence by `value`, and verified only `value_text`.
 
-**Fix.** It compares the bytes, and draws the fields again from those and the charter's schema. Without such a schema they have no names. Memos are drawn from the proof too.
+**Fix.** It compares the bytes and the amounts, and draws the fields again from the proven bytes and the charter's schema. Without such a schema they have no names. Memos are drawn from the proof too.
 
 **Test.** `TestThePageDrawsWhatItCallsVerifiedFromTheProof`.

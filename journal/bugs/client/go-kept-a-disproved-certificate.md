@@ -9,4 +9,6 @@ A past quorum showed a new client a balance at height 1,000,000. The client then
 **Fix.** A link that changes the consensus keys or powers drops the certificates from its start on, also those that reads under way have pinned. The height falls to just below that start, since any lower height may have been shown truly.
 If the charter is still pending, reads wait for up to 64 heights.
 
+**What remains.** A command that was misled so notes the forged height in its home. Later reads of the newest state then fail, and name the directory to delete.
+
 **Test.** `TestALateLinkLowersTheHeightOnlyIfItDisprovesTheCertificate`.

@@ -114,6 +114,9 @@ export const verifyReads = reads => verdict(async connected => {
       const issuer = issuerOf(connected, asset);
       return issuer && issuer !== application ? provenSchema(client, issuer) : undefined;
     });
+    // Honest nodes may quote a text in another way, or know an issuer's decimals that no charter has.
+    const isPlain = field => /^-?[\d.,]+( [\w-]+)?$/.test(field?.text);
+    fields?.forEach((field, i) => isPlain(field) && isPlain(answer.fields?.[i]) && expectSame({[what]: [answer.fields[i].text, field.text]}));
     show({value: answer.value, valueText, fields});
   }));
   return 'each value, and each absence';
