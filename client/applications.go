@@ -15,13 +15,15 @@ func (c *Client) Network() *genesis.Genesis { return c.verifier.book.Network() }
 
 // Part returns the index of an application, after a brief search for new charters if need be. False
 // means only that it has found none with that application: see [Client.FindPart].
-func (c *Client) Part(name string) (format.Part, bool) {
+func (c *Client) Part(name string) (format.Part, bool) { return c.searchPart(c.life, name) }
+
+func (c *Client) searchPart(ctx context.Context, name string) (format.Part, bool) {
 	for {
 		charters := len(c.verifier.Charters())
 		if part := c.verifier.book.Newest().Part(name); part >= 0 {
 			return format.Part(part), true
 		}
-		if c.fetchLinks(); len(c.verifier.Charters()) == charters {
+		if c.fetchLinks(ctx); len(c.verifier.Charters()) == charters {
 			return 0, false
 		}
 	}
@@ -31,7 +33,7 @@ func (c *Client) Part(name string) (format.Part, bool) {
 // UNKNOWN_APPLICATION, only once it has proven the charter of a recent height.
 func (c *Client) FindPart(ctx context.Context, name string, o ReadOptions) (format.Part, error) {
 	for synced := false; ; synced = true {
-		if part, ok := c.Part(name); ok {
+		if part, ok := c.searchPart(ctx, name); ok {
 			return part, nil
 		}
 		terms, err := c.Terms(ctx, ReadOptions{MinHeight: max(o.Height, o.MinHeight), Route: o.Route})

@@ -57,7 +57,7 @@ func gather[T any](ctx context.Context, c *Client, o ReadOptions, do call[T], he
 	replies := make(chan reply[T])
 	send := func(endpoint int) {
 		if endpoint != none {
-			go deliver(calls, c.links[endpoint], e.timeout(), do, replies)
+			go deliver(calls, c.links()[endpoint], e.timeout(), do, replies)
 		}
 	}
 	next := time.NewTimer(defaultAfter)

@@ -3,13 +3,15 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
+	"slices"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 )
 
 // Price returns the credit that a transaction costs by the proven charter in force, and signs nothing. Prices change only
-// after a notice of 64 heights: see [Terms.Pending]. A first reference may also cost the sender [genesis.Charter.RowPrice].
+// after a notice of 64 heights: see [Terms.Pending]. It includes the rows that legs open for others, and not those of [RowsNeeded].
 func (c *Client) Price(ctx context.Context, t Transaction, o ReadOptions) (uint64, error) {
 	tx, err := c.Unsigned(t)
 	if err != nil {
@@ -19,14 +21,49 @@ func (c *Client) Price(ctx context.Context, t Transaction, o ReadOptions) (uint6
 	if err != nil {
 		return 0, err
 	}
-	return terms.InForce.Price(tx), nil
+	return terms.InForce.Price(tx) + rowsPrice(terms.InForce, tx), nil
 }
+
+// nodeActors returns for whom a transaction calls a method of the node, once for each leg.
+func nodeActors(tx *format.Tx, method string) (actors []format.Address) {
+	for i, leg := range tx.Legs {
+		switch name, _, _ := format.CutMethod(leg.Call); {
+		case leg.App != format.NodeApp || name == "vote": // The legs after a vote are the council's.
+			return nil
+		case name == method:
+			actors = append(actors, tx.Actor(i))
+		}
+	}
+	return actors
+}
+
+// rowsPrice returns what the legs that open rows take, if they apply.
+func rowsPrice(c *genesis.Charter, tx *format.Tx) uint64 {
+	return uint64(len(nodeActors(tx, "open"))) * min(c.RowPrice, math.MaxInt64/format.MaxLegs)
+}
+
+// RowsNeeded returns the accounts whose reference a transaction uses, or whose keys it replaces.
+// Each that has no row yet costs the sender [Client.RowPrice], which no receipt shows.
+func RowsNeeded(tx *format.Tx) (accounts []format.Address) {
+	if holder, reference := tx.Reference(); reference != 0 {
+		accounts = append(accounts, holder)
+	}
+	for _, account := range nodeActors(tx, "lock") {
+		if !slices.Contains(accounts, account) {
+			accounts = append(accounts, account)
+		}
+	}
+	return accounts
+}
+
+// RowPrice returns that of a height, by the charters that have been verified.
+func (c *Client) RowPrice(height format.Height) uint64 { return c.verifier.book.At(height).RowPrice }
 
 // ErrChargeUnknown is the answer of [Client.Charge] for a transaction that never ran, if its receipt does not show whether or when it paid.
 var ErrChargeUnknown = errors.New("the receipt does not show whether or at what prices the transaction paid")
 
 // Charge returns the credit that was taken for the signing of a transaction that has this receipt: from its sender, or
-// if that had too little, from the public quota. It follows from proven charters and the receipt, and leaves out the price of a row.
+// if that had too little, from the public quota. It follows from proven charters and the receipt, and leaves out the rows of [RowsNeeded].
 func (c *Client) Charge(ctx context.Context, receipt *Receipt, t Transaction, o ReadOptions) (uint64, error) {
 	tx, err := c.Unsigned(t)
 	if err != nil {
@@ -41,13 +78,17 @@ func (c *Client) ChargeOf(ctx context.Context, receipt *Receipt, tx *format.Tx, 
 	if _, err := c.Terms(ctx, o); err != nil {
 		return 0, err
 	}
-	return charge(c.verifier.book, tx, receipt.Receipt, func() (format.Height, error) {
+	taken, err := charge(c.verifier.book, tx, receipt.Receipt, func() (format.Height, error) {
 		details, err := c.Inspect(ctx, receipt, false, o)
 		if err != nil {
 			return 0, err
 		}
 		return details.Ordered, nil
 	})
+	if err == nil && receipt.Outcome.Status == format.Applied {
+		taken += rowsPrice(c.verifier.book.At(receipt.Ordered), tx)
+	}
+	return taken, err
 }
 
 // charge calls ordered, for [Details.Ordered], only if the receipt leaves a doubt.

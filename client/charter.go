@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -56,22 +58,34 @@ func (c *Client) Terms(ctx context.Context, o ReadOptions) (*Terms, error) {
 	o.Height = 0
 	r := c.newReading(o)
 	return ask(ctx, c, o, func(ctx context.Context, l *link) (*Terms, error) {
+		if c.downloads.busy(l.index, time.Now()) { // That may be a liar's, and is waited for only if a link is missing.
+			if terms, err := c.knownTerms(ctx, l, r); !errors.Is(err, errLinkMissing) {
+				return terms, err
+			}
+		}
 		for {
-			first := len(c.verifier.Charters())
-			response, err := l.bulk.GetLinks(ctx, connect.NewRequest(&apiv1.GetLinksRequest{First: uint32(first), MinHeight: uint64(r.least)}))
+			reply, err := c.getLinks(ctx, l, r.least)
 			if err != nil {
 				return nil, err
 			}
-			links := response.Msg.GetLinks()
-			if err := c.verifier.Links(first, links...); err != nil {
-				return nil, err
+			if len(reply.GetLinks()) > 0 && len(reply.GetCertificate()) == 0 { // A node that is not current gives only its links.
+				continue
 			}
-			if terms, err := r.terms(response.Msg); len(links) == 0 || !errors.Is(err, errLinkMissing) {
+			if terms, err := r.terms(reply); len(reply.GetLinks()) == 0 || !errors.Is(err, errLinkMissing) {
 				c.followRoster()
 				return terms, err
 			}
 		}
 	})
+}
+
+// knownTerms asks for no link, and so fails with [errLinkMissing] unless the client has them all.
+func (c *Client) knownTerms(ctx context.Context, l *link, r reading) (*Terms, error) {
+	response, err := l.service.GetLinks(ctx, connect.NewRequest(&apiv1.GetLinksRequest{First: math.MaxInt32, MinHeight: uint64(r.least)}))
+	if err != nil {
+		return nil, err
+	}
+	return r.terms(response.Msg)
 }
 
 var errLinkMissing = unverifiable("the links stop short of the newest charter")
@@ -109,13 +123,19 @@ func (r reading) terms(reply *apiv1.GetLinksResponse) (*Terms, error) {
 // Row returns an account's row, or nil if it has none, and the height after which that was so. It is
 // one node's word. It ignores [ReadOptions.Height].
 func (c *Client) Row(ctx context.Context, account format.Address, o ReadOptions) (*format.Row, format.Height, error) {
-	type answer struct {
-		row    *format.Row
-		height format.Height
-	}
 	o.Height = 0
+	a, err := ask(ctx, c, o, c.askRow(account, o))
+	return a.row, a.height, err
+}
+
+type rowAnswer struct {
+	row    *format.Row
+	height format.Height
+}
+
+func (c *Client) askRow(account format.Address, o ReadOptions) call[rowAnswer] {
 	r := c.newReading(o)
-	a, err := ask(ctx, c, o, func(ctx context.Context, l *link) (a answer, _ error) {
+	return func(ctx context.Context, l *link) (a rowAnswer, _ error) {
 		response, err := l.service.GetAccount(ctx, connect.NewRequest(&apiv1.GetAccountRequest{Account: account.String(), MinHeight: uint64(r.least)}))
 		if err != nil {
 			return a, err
@@ -129,8 +149,7 @@ func (c *Client) Row(ctx context.Context, account format.Address, o ReadOptions)
 		}
 		a.height = format.Height(response.Msg.GetHeight())
 		return a, c.confirmUnproven(ctx, l, r, a.height)
-	})
-	return a.row, a.height, err
+	}
 }
 
 func (c *Client) confirmUnproven(ctx context.Context, l *link, r reading, height format.Height) error {

@@ -42,8 +42,8 @@ func holderSignedExpiry(tx *format.Tx) bool {
 func (c *Client) upheld(ctx context.Context, m *format.Manifest) (upheld, known bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	roots := make(chan reply[string], len(c.links))
-	for _, l := range c.links {
+	roots := make(chan reply[string], len(c.links()))
+	for _, l := range c.links() {
 		go func() {
 			r := reply[string]{endpoint: l.index}
 			response, err := l.service.GetRoots(ctx, connect.NewRequest(&apiv1.GetRootsRequest{Height: uint64(m.Height)}))
@@ -54,7 +54,7 @@ func (c *Client) upheld(ctx context.Context, m *format.Manifest) (upheld, known 
 		}()
 	}
 	var same, other, heard testimony
-	for range c.links {
+	for range c.links() {
 		r := <-roots
 		if heard.add(c.router, r.endpoint); r.result == m.Root.String() {
 			same.add(c.router, r.endpoint)

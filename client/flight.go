@@ -383,7 +383,7 @@ func (g *guard) refuse(sent sending, s *session, refusal *Error) {
 			f.lastErr = errors.New(refusal.Error())
 		}
 		hopeless := (unknown || refusal.Code == apiv1.ErrorCode_ERROR_CODE_UNFUNDED) && g.hearHopeless(f)
-		if (hopeless || f.tries >= f.Route.Retry.Tries) && len(f.watching) == 0 {
+		if (hopeless || f.tries >= f.Route.Retry.Tries) && len(f.watching) == 0 && !f.over {
 			g.giveUp(f)
 		}
 	}
@@ -393,12 +393,22 @@ func (g *guard) refuse(sent sending, s *session, refusal *Error) {
 const hopelessTries = 5
 
 // hearHopeless counts such a refusal of the current attempt, and reports whether there have been enough, and not only from liars.
-// To ask a third of a large network would take minutes, so as many endpoints as hedges reach will do.
+// At the pace of retries, a third of a large network would take minutes. So after the first few it asks the next at once, which uses up no try.
 func (g *guard) hearHopeless(f *flight) bool {
 	f.hopelessTimes++
 	f.hopeless.add(g.router, f.endpoint)
-	return f.hopelessTimes >= hopelessTries &&
-		(f.hopeless.convincing(g.router) || f.hopeless.unanimous(g.router) || len(f.hopeless.witnesses) >= maxHedgedTries)
+	switch {
+	case f.hopelessTimes < hopelessTries:
+		return false
+	case f.hopeless.convincing(g.router) || f.hopeless.unanimous(g.router):
+		return true
+	}
+	if endpoint := g.router.next(f.kind(), g.now, f.unheard); endpoint != none {
+		f.serial++
+		f.tries--
+		g.dispatch(f, endpoint)
+	}
+	return false
 }
 
 // weigh checks a refusal against what the client can find out for itself. A false

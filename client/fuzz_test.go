@@ -54,7 +54,7 @@ func FuzzReplies(f *testing.F) {
 		_, _ = r.terms(decode[apiv1.GetLinksResponse](b))
 		_, _ = r.trace(decode[apiv1.DryRunResponse](b))
 		_, _ = r.answer(query, format.Part(0), decode[apiv1.QueryResponse](b))
-		_ = c.handle(&session{link: c.links[0], unanswered: make([]sending, 1)}, decode[apiv1.SubmitStreamResponse](b))
+		_ = c.handle(&session{link: c.links()[0], unanswered: make([]sending, 1)}, decode[apiv1.SubmitStreamResponse](b))
 		if c.Height() > height {
 			t.Fatalf("height %d counts as verified", c.Height())
 		}

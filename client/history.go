@@ -53,6 +53,10 @@ func (c *Client) History(ctx context.Context, q HistoryQuery, o ReadOptions) (*H
 
 func (c *Client) history(ctx context.Context, q HistoryQuery, wait bool, o ReadOptions) (*HistoryPage, error) {
 	o.Height, o.large = 0, wait // A call that waits must not be hedged.
+	return ask(ctx, c, o, c.askHistory(q, wait, o))
+}
+
+func (c *Client) askHistory(q HistoryQuery, wait bool, o ReadOptions) call[*HistoryPage] {
 	r := c.newReading(o)
 	request := &apiv1.GetHistoryRequest{
 		Application: q.Application, Reference: q.Reference, Cursor: q.Cursor.String(), NewestFirst: q.NewestFirst,
@@ -61,7 +65,7 @@ func (c *Client) history(ctx context.Context, q HistoryQuery, wait bool, o ReadO
 	if q.Application == "" || q.Account != (format.Address{}) {
 		request.Account = q.Account.String()
 	}
-	return ask(ctx, c, o, func(ctx context.Context, l *link) (*HistoryPage, error) {
+	return func(ctx context.Context, l *link) (*HistoryPage, error) {
 		response, err := l.service.GetHistory(ctx, connect.NewRequest(request))
 		if err != nil {
 			return nil, err
@@ -74,11 +78,11 @@ func (c *Client) history(ctx context.Context, q HistoryQuery, wait bool, o ReadO
 			return nil, err
 		}
 		// The next page comes from elsewhere, or one node could keep its reader paging for ever.
-		if len(page.Entries) == 0 && !page.Done && len(c.links) > 1 {
+		if len(page.Entries) == 0 && !page.Done && len(c.links()) > 1 {
 			c.router.failed(l.index, false, time.Now())
 		}
 		return page, c.checkDated(ctx, q.Subject, page.Entries)
-	})
+	}
 }
 
 func (r reading) historyPage(q HistoryQuery, reply *apiv1.GetHistoryResponse) (*HistoryPage, error) {
@@ -147,37 +151,4 @@ func (c *Client) Subscribe(ctx context.Context, subject format.Subject, from for
 			q.Cursor = page.Next
 		}
 	}
-}
-
-// A ReferenceFate is what has become of an account's reference.
-type ReferenceFate struct {
-	// Entry is the one transaction that used the number. If it is nil, Use is one node's word as of Height.
-	// A number that is used or forgotten then belongs to a transaction that still waits, or one below Oldest, or to none.
-	Entry          *Entry
-	Use            format.Use
-	Oldest, Height format.Height
-}
-
-// Reference finds what has become of a reference. Sending it again is always safe, whatever this says.
-func (c *Client) Reference(ctx context.Context, account format.Address, reference uint64, o ReadOptions) (*ReferenceFate, error) {
-	row, height, err := c.Row(ctx, account, o)
-	if err != nil {
-		return nil, err
-	}
-	fate := &ReferenceFate{Height: height}
-	if row != nil && reference != 0 {
-		fate.Use = row.Use(reference)
-	}
-	q := HistoryQuery{Subject: format.Subject{Account: account, Reference: reference}, NewestFirst: true, Limit: 1}
-	for done := fate.Use == format.Unused; !done; {
-		page, err := c.History(ctx, q, o)
-		if err != nil {
-			return nil, err
-		}
-		if len(page.Entries) > 0 {
-			fate.Entry, fate.Use = &page.Entries[0], format.Used
-		}
-		done, q.Cursor, fate.Oldest = page.Done || fate.Entry != nil, page.Next, page.Oldest
-	}
-	return fate, nil
 }

@@ -67,8 +67,9 @@ func (w *wave) add(ctx context.Context, group []Transaction) (fits bool) {
 		}
 		if w.ranges[holder] == 0 {
 			w.ranges[holder] = format.DefaultRanges
-			if row, _, _ := w.client.Row(ctx, holder, ReadOptions{}); row != nil {
-				w.ranges[holder] = row.MaxRanges
+			ranges, agreement, _ := agreeOnRow(ctx, w.client, holder, ReadOptions{}, func(row format.Row) int { return row.MaxRanges })
+			if agreement == OfAThird {
+				w.ranges[holder] = max(ranges, format.DefaultRanges)
 			}
 		}
 		fits = fits && w.sent[holder] <= w.ranges[holder]

@@ -55,9 +55,8 @@ const (
 // soon, which a faulty one can make look as good as it likes. Its penalty says how
 // it has lately served real requests, which it cannot.
 type router struct {
-	everyone []int
-
 	weights    sync.RWMutex // guards these, and each member's validator and power; they change under mu too
+	everyone   []int
 	roster     genesis.Roster
 	totalPower int64
 	era        int // counts the rosters
@@ -118,11 +117,28 @@ type candidate struct {
 
 func newRouter(endpoints int, totalPower int64, seed uint64) *router {
 	r := &router{totalPower: totalPower, rand: rand.New(rand.NewPCG(seed, 0))}
-	for endpoint := range endpoints {
-		r.everyone = append(r.everyone, endpoint)
-		r.members = append(r.members, member{trips: [2]time.Duration{spread, spread}}) // until it is probed
+	for range endpoints {
+		r.add(func() {})
 	}
 	return r
+}
+
+// add adds an endpoint. Nobody can choose or weigh it before publish has returned.
+func (r *router) add(publish func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.weights.Lock()
+	defer r.weights.Unlock()
+	r.everyone = append(r.everyone, len(r.members))
+	r.members = append(r.members, member{validator: none, trips: [2]time.Duration{spread, spread}}) // until it is probed
+	publish()
+}
+
+// allBut returns every other endpoint.
+func (r *router) allBut(endpoint int) []int {
+	r.weights.RLock()
+	defer r.weights.RUnlock()
+	return slices.Delete(slices.Clone(r.everyone), endpoint, endpoint+1)
 }
 
 // view returns a copy of what is known of an endpoint.

@@ -74,7 +74,7 @@ type sending struct {
 // send queues a transaction for an endpoint. It returns the session that will
 // carry it, or nil if there is no room.
 func (c *Client) send(endpoint int, sent sending, encoded []byte) *session {
-	l := c.links[endpoint]
+	l := c.links()[endpoint]
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := l.session

@@ -151,7 +151,7 @@ func newModel(t *testing.T, validators int) *model {
 	c.router.rand = rand.New(rand.NewPCG(1, 0))
 	m := &model{Client: c, t: t, latency: modelLatency, ordered: map[format.ID]format.Height{}, sightings: map[format.ID]sighting{}}
 	m.rand = rand.New(rand.NewPCG(2, 0))
-	for i, l := range c.links {
+	for i, l := range c.links() {
 		n := &modelNode{model: m, session: &session{link: l, wake: wait.NewBell()}}
 		if !isNear(i) {
 			n.trip = 80 * time.Millisecond

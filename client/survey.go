@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -139,7 +140,7 @@ func (c *Client) sendProbes() {
 		c.probes.Add(1)
 		c.inBackground(func(ctx context.Context) {
 			var status *apiv1.GetStatusResponse
-			if response, err := c.links[endpoint].service.GetStatus(ctx, connect.NewRequest(request)); err == nil {
+			if response, err := c.links()[endpoint].service.GetStatus(ctx, connect.NewRequest(request)); err == nil {
 				status = response.Msg
 			}
 			c.router.probed(endpoint, s, status, seen, time.Now())
@@ -153,14 +154,27 @@ func (c *Client) sendProbes() {
 // longer than it takes to come to an honest one.
 func (c *Client) keepFresh() {
 	period := c.genesis.BlockInterval.Duration * time.Duration(min(freshHeights, max(c.genesis.Window/8, 1)))
-	// The order is random, since faulty validators may be neighbours in the genesis.
-	order := rand.Perm(len(c.links))
+	var order []int
 	for i := 0; wait.Sleep(c.life, period); i++ {
-		if l := c.links[order[i%len(order)]]; c.Height() > 0 || c.submitted.Load() {
-			c.inBackground(func(ctx context.Context) {
-				_, _ = c.newReading(ReadOptions{}).roots(ctx, l) // if it fails, the next may not
-			})
+		links := c.links()
+		if len(order) != len(links) {
+			order = rand.Perm(len(links)) // since faulty validators may be neighbours in the genesis
 		}
+		if l := links[order[i%len(order)]]; c.Height() > 0 || c.submitted.Load() {
+			c.inBackground(func(ctx context.Context) { c.refresh(ctx, l) })
+		}
+	}
+}
+
+// refresh asks an endpoint for its newest certificate. If that fails, the next may not.
+// A certificate does not show that a validator has moved, so it also looks for a new charter.
+func (c *Client) refresh(ctx context.Context, l *link) {
+	if _, err := c.newReading(ReadOptions{}).roots(ctx, l); err != nil || len(c.seating.config.Endpoints) > 0 {
+		return
+	}
+	if _, err := c.knownTerms(ctx, l, c.newReading(ReadOptions{})); errors.Is(err, errLinkMissing) {
+		_, _ = c.getLinks(ctx, l, 0)
+		c.followRoster()
 	}
 }
 

@@ -44,5 +44,7 @@ func (t *testimony) convincing(r *router) bool {
 
 // unanimous reports whether there is nobody left to ask.
 func (t *testimony) unanimous(r *router) bool {
-	return len(t.witnesses) == len(r.members)
+	r.weights.RLock()
+	defer r.weights.RUnlock()
+	return len(t.witnesses) == len(r.everyone)
 }

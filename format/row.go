@@ -39,14 +39,14 @@ type Row struct {
 	AsOf  Height `json:"as_of"`
 	// Used is the references from Floor up that the account has used, in at most MaxRanges ranges.
 	MaxRanges int     `json:"max_ranges"`
-	Floor     uint64  `json:"floor"`
+	Floor     uint64  `json:"floor,string"`
 	Used      []Range `json:"used,omitempty"`
 }
 
 // A Range is Length consecutive numbers, which begin Gap after the end of the range before, or after the floor.
 type Range struct {
-	Gap    uint64 `json:"gap"`
-	Length uint64 `json:"length"`
+	Gap    uint64 `json:"gap,string"`
+	Length uint64 `json:"length,string"`
 }
 
 // Refilled returns the row with the quota that it has at a later height. A quota holds a window's worth at most.

@@ -65,9 +65,6 @@ func (c *cli) amendCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&f.wait, "wait", false, "if the change is announced, wait until it is in force")
 	cmd.Flags().BoolVar(&f.force, "force", false, "send it although too few validators are known to be ready for it, as when their APIs are out of reach")
 	cmd.MarkFlagsMutuallyExclusive("key", "from")
-	for _, other := range []string{"prepare", "dry-run", "sign-only", "reference", "sponsor"} {
-		cmd.MarkFlagsMutuallyExclusive("key", other)
-	}
 	cmd.AddCommand(c.nextKeysCommand())
 	return cmd
 }
@@ -109,6 +106,11 @@ func (v amendView) writeText(w io.Writer) {
 }
 
 func (c *cli) amend(ctx context.Context, s *session, f amendFlags, args []string) (view, error) {
+	for _, flag := range []string{"prepare", "sign-only", "reference", "sponsor", "not-before", "valid-for", "growth"} {
+		if f.signing.changed(flag) && f.signing.from == "" {
+			return nil, fmt.Errorf("--%s needs --from: a vote by an operator's key file is sent at once, and as it is", flag)
+		}
+	}
 	motion, err := s.readMotion(motionWords(args))
 	if err != nil {
 		return nil, err
@@ -127,10 +129,10 @@ func (c *cli) amend(ctx context.Context, s *session, f amendFlags, args []string
 			f.keys = []string{s.home.OperatorKeyFile()}
 		}
 	}
-	if len(f.keys) == 0 && f.signing.from == "" {
+	if f.signing.from == "" && (len(f.keys) == 0 || f.signing.dryRun) {
 		return v, nil
 	}
-	if v.Sent, err = c.sendAmendment(ctx, s, f, legs); err != nil || f.signing.prepare != "" {
+	if v.Sent, err = c.sendAmendment(ctx, s, f, legs); err != nil || !s.sending.Load() {
 		v.advice = ""
 		return v, err
 	}
@@ -187,7 +189,7 @@ func (s *session) review(ctx context.Context, motion []format.Leg, force bool) (
 	if err := asking.connect(nil); err != nil {
 		return nil, nil, err
 	}
-	if found := risks(old, next, roster, asking.probe(ctx)); len(found) > 0 {
+	if found := lastingRisks(ctx, old, next, roster, asking); len(found) > 0 {
 		return nil, nil, fmt.Errorf("nothing was sent: %s", strings.Join(found, "; "))
 	}
 	return v, next, nil

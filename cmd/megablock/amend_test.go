@@ -53,7 +53,7 @@ func TestAMistypedAddressOrKeyCannotHaltTheChain(t *testing.T) {
 			v := genesis.Validator{Name: fmt.Sprint("v", i), Power: 1, ConsensusKey: format.Address{1, byte(i)}, NodeKey: format.Address{2, byte(i)}}
 			v.Mesh, v.API = v.Name+":1", "http://"+v.Name+":2"
 			old.Roster = append(old.Roster, v)
-			all = append(all, nodeStatus{url: v.API, GetStatusResponse: &apiv1.GetStatusResponse{Validator: v.Name, Ready: true}})
+			all = append(all, nodeStatus{url: v.API, GetStatusResponse: &apiv1.GetStatusResponse{Validator: v.Name, Ready: true, Voting: true}})
 		}
 		next := genesis.Charter{Roster: slices.Clone(old.Roster)}
 		test.amend(next.Roster)

@@ -93,6 +93,7 @@ func (c *cli) cometRPC(ctx context.Context, application string, f gatewayFlags) 
 			return submitBy(ctx, s.Client, client.Transaction{Key: key, Legs: []format.Leg{{App: application, Call: call}}}, last)
 		},
 	})}
+	server.Handler = c.keepingFloor(s, server.Handler)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := c.show(gatewayView{"http://" + listener.Addr().String(), chainID}); err != nil {
 		return err

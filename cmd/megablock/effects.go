@@ -55,7 +55,7 @@ func (s *session) explain(ctx context.Context, r *client.Receipt, tx *format.Tx)
 			lacking = fmt.Sprintf("its megablock, which has the calls and purses, could not be read: %v", err)
 		} else if purses, ordered = details.Purses, details.Ordered; details.Tx != nil {
 			tx = details.Tx
-			charge = viewCharge(ctx, func(ctx context.Context) (uint64, error) { return s.ChargeOf(ctx, r, details.Tx, client.ReadOptions{}) })
+			charge = s.viewCharge(ctx, r, tx, nil)
 		}
 	}
 	var (

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/node/config"
 )
 
@@ -20,16 +21,19 @@ type desk struct {
 	nodes []*apitest.Node
 }
 
-func newDesk(t *testing.T) desk {
-	d := desk{t: t}
-	d.home, d.chain = homeOnAChain(t)
+func newDesk(t *testing.T) desk { return newDeskOf(t, 1, 1, 1, 1) }
+
+func newDeskOf(t *testing.T, powers ...int64) desk {
+	d := desk{t: t, home: config.Home(t.TempDir()), chain: apitest.NewChain(t, powers...)}
+	succeed(t, keyfile.Save(d.home.AccountKeyFile("alice"), apitest.Key))
+	var slots []int
 	d.chain.Indexed = true
 	for i := range d.chain.Genesis.Validators {
-		d.nodes = append(d.nodes, d.chain.Serve(i, nil))
+		d.nodes, slots = append(d.nodes, d.chain.Serve(i, nil)), append(slots, i)
 		d.chain.Genesis.Validators[i].API = d.nodes[i].URL
 	}
 	succeed(t, d.chain.Genesis.Save(d.home.GenesisFile()))
-	d.chain.Adopt(0, 1, 2, 3)
+	d.chain.Adopt(slots...)
 	for range 2 * genesis.FirstNotice {
 		d.chain.Commit(apitest.Plan{})
 	}

@@ -187,7 +187,7 @@ To send the same reference again is always safe. Only after a rejection does a p
 			receipt := s.explain(ctx, e.Receipt, e.Tx)
 			return receipt, withStatus(exitFailure, receipt.failure())
 		}
-		v := referenceView{Status: fate.Use.String(), Height: fate.Height, Advice: "send it with this same reference, which cannot pay twice"}
+		v := referenceView{Status: fate.Use.String(), Height: fate.Height, Agreed: fate.Agreement == client.OfAThird, Advice: "send it with this same reference, which cannot pay twice"}
 		if fate.Use != format.Unused {
 			v.Advice = fmt.Sprintf("no application has run it since height %d. Ask again, or ask an archive with --node", fate.Oldest)
 		}
@@ -200,10 +200,15 @@ var errNoNewReference = errors.New("there is no receipt, so do not send it with 
 type referenceView struct {
 	Status   string        `json:"status"`
 	Height   format.Height `json:"height"`
+	Agreed   bool          `json:"agreed"` // by over a third of the power
 	Advice   string        `json:"advice"`
 	Verified *proofView    `json:"verified"` // always nil
 }
 
 func (v referenceView) writeText(w io.Writer) {
-	fmt.Fprintf(w, "status\t%s as of height %d\nverified\t%s\nadvice\t%s\n", v.Status, v.Height, v.Verified, v.Advice)
+	witnesses := "the nodes that could be reached"
+	if v.Agreed {
+		witnesses = "more than a third of the voting power"
+	}
+	fmt.Fprintf(w, "status\t%s as of height %d\nverified\tno: this is the word of %s\nadvice\t%s\n", v.Status, v.Height, witnesses, v.Advice)
 }

@@ -46,6 +46,9 @@ func (f keepingFlags) apply(history *config.History, validator bool) error {
 	if f.retention == "" {
 		return nil
 	}
+	if number, ok := strings.CutSuffix(f.retention, "m"); ok && !strings.Contains(number, "h") {
+		return fmt.Errorf("--retention %s may mean minutes or months: write minutes as %[1]s0s, and a month as 744h", f.retention)
+	}
 	if err := history.Retention.UnmarshalText([]byte(f.retention)); err != nil {
 		return fmt.Errorf("--%w", err)
 	}

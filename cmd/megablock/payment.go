@@ -33,14 +33,14 @@ func (s *session) submit(ctx context.Context, t client.Transaction) (view, error
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() { _, _ = s.Terms(ctx, client.ReadOptions{}) }()
+	rows := make(chan map[format.Address]sighting, 1)
+	go func() { rows <- s.sightRows(ctx, tx) }()
 	receipt, err := s.Submit(ctx, t)
 	if err != nil {
 		return nil, unsettled(tx, err)
 	}
 	charge := make(chan chargeView, 1)
-	go func() {
-		charge <- viewCharge(ctx, func(ctx context.Context) (uint64, error) { return s.ChargeOf(ctx, receipt, tx, client.ReadOptions{}) })
-	}()
+	go func() { charge <- s.viewCharge(ctx, receipt, tx, <-rows) }()
 	v := s.explain(ctx, receipt, tx)
 	v.chargeView = <-charge
 	return s.conclude(ctx, receipt, v)

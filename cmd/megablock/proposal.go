@@ -9,6 +9,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,7 +26,7 @@ func (s *session) prepare(f signingFlags, t client.Transaction) (view, error) {
 	start := time.Now()
 	if f.notBefore != "" {
 		var err error
-		if start, err = time.Parse(time.RFC3339, strings.TrimSpace(f.notBefore)); err != nil || start.UnixMilli() <= 0 {
+		if start, err = time.Parse(time.RFC3339, strings.Replace(strings.TrimSpace(f.notBefore), " ", "T", 1)); err != nil || start.UnixMilli() <= 0 {
 			return nil, fmt.Errorf("--not-before: write a time with its zone, such as 2027-01-08T17:00:00Z, not %q", f.notBefore)
 		}
 		t.NotBefore = start.UnixMilli()
@@ -62,6 +63,9 @@ Signers can pass one file around, or each sign a copy. Once it has all its seals
 			if s.genesis, err = loadGenesis(c.home); err != nil {
 				return err
 			}
+			if names != nil {
+				defer takeTurn(files[0])()
+			}
 			p, err := readProposals(s.genesis, files)
 			if err != nil {
 				return err
@@ -86,6 +90,23 @@ Signers can pass one file around, or each sign a copy. Once it has all its seals
 	cmd.Flags().StringArrayVar(&names, "key", nil, "the `name` of a key that signs")
 	_ = cmd.RegisterFlagCompletionFunc("key", c.completeKeys)
 	return cmd
+}
+
+// takeTurn waits until no other command is sealing a file. It does without where there are no locks, or no such file.
+func takeTurn(path string) (done func()) {
+	for {
+		file, err := os.Open(path)
+		if err != nil {
+			return func() {}
+		}
+		err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX)
+		locked, _ := file.Stat()
+		// Whoever had the turn before has put a new file in its place.
+		if now, gone := os.Stat(path); err != nil || gone != nil || locked == nil || os.SameFile(locked, now) {
+			return func() { file.Close() }
+		}
+		file.Close()
+	}
 }
 
 func (c *cli) sendCommand() *cobra.Command {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -55,7 +54,7 @@ func (c *cli) queryCommand() *cobra.Command {
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: c.completeLegs,
 	}, func(ctx context.Context, s *session, args []string) (view, error) {
-		words, err := wordsFor(s.networkFor(args), args, os.Stdin)
+		words, err := s.readWords(ctx, args)
 		if err != nil {
 			return nil, err
 		}

@@ -45,10 +45,13 @@ func wordsFor(g *genesis.Genesis, args []string, input io.Reader) ([]string, err
 	list := words(args)
 	if len(args) == 2 && isABCI(g, args[0]) {
 		list = slices.Clone(args)
+	} else if err := checkGrouping(args); err != nil {
+		return nil, err
 	}
 	for i := 1; i < len(list); i++ {
+		acted := i > 2 && list[i-3] == "as" && strings.HasPrefix(list[i-2], "@") && (i == 3 || list[i-4] == ",")
 		switch word := list[i]; {
-		case i > 1 && list[i-2] != ",", !isABCI(g, list[i-1]), strings.HasPrefix(word, "0x"), strings.HasPrefix(word, `"`):
+		case i > 1 && list[i-2] != "," && !acted, !isABCI(g, list[i-1]), strings.HasPrefix(word, "0x"), strings.HasPrefix(word, `"`):
 		case word == "-":
 			data, err := io.ReadAll(io.LimitReader(input, format.MaxTxBytes+1))
 			if err != nil || len(data) == 0 || len(data) > format.MaxTxBytes {
@@ -60,6 +63,25 @@ func wordsFor(g *genesis.Genesis, args []string, input io.Reader) ([]string, err
 		}
 	}
 	return list, nil
+}
+
+// checkGrouping refuses an argument that ends one leg and holds another. A script that passes on a customer's text as a payee would pay both.
+func checkGrouping(args []string) error {
+	line, start := strings.Join(args, " "), 0
+	spans := wordPattern.FindAllStringIndex(line, -1)
+	for inLeg, i := false, 0; i < len(args); i++ {
+		var own []string // the words that begin in it
+		for start += len(args[i]) + 1; len(spans) > 0 && spans[0][0] < start; spans = spans[1:] {
+			own = append(own, line[spans[0][0]:spans[0][1]])
+		}
+		if comma := slices.Index(own, ","); inLeg && comma >= 0 && len(own) > comma+2 {
+			return fmt.Errorf("the argument %.80q ends one leg and holds another: quote whole legs, or single values", args[i])
+		}
+		if len(own) > 0 {
+			inLeg = own[len(own)-1] != ","
+		}
+	}
+	return nil
 }
 
 // readLegs reads legs such as "ledger withdraw USD 5, exchange deposit @bob USD all".

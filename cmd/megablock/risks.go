@@ -1,14 +1,32 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/usertext"
+	"tidewater.example/megablock/internal/base/wait"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
+
+// A validator that has just started is ready a moment before it votes. It is asked so often, a second apart.
+const votingProbes = 5
+
+// lastingRisks is [risks], after a short wait for validators that do not vote yet.
+func lastingRisks(ctx context.Context, old, next *genesis.Charter, roster genesis.Roster, asking prober) []string {
+	for probes := 1; ; probes++ {
+		all := asking.probe(ctx)
+		found := risks(old, next, roster, all)
+		abstaining := slices.ContainsFunc(all, func(s nodeStatus) bool { return s.GetReady() && !s.GetVoting() })
+		if found == nil || !abstaining || probes == votingProbes || !wait.Sleep(ctx, time.Second) {
+			return found
+		}
+	}
+}
 
 // risks returns why a charter should not be announced yet, by what the validators say of themselves.
 // The roster is that in force, with its directions.
@@ -33,12 +51,16 @@ func risks(old, next *genesis.Charter, roster genesis.Roster, all networkStatus)
 			risks = append(risks, fmt.Sprintf("only %d of the %d voting power that a quorum needs %s, and not %s", power, next.Roster.Quorum(), what, strings.Join(lacking, ", ")))
 		}
 	}
+	// A node whose signer is away serves its clients, and so is ready.
+	ready := func(slot int) bool {
+		return statusOf(slot).GetReady() && (roster[slot].Power == 0 || statusOf(slot).GetVoting())
+	}
 	if !slices.Equal(old.Roster, next.Roster) {
-		needQuorum("is known to be ready", func(slot int) bool { return statusOf(slot).GetReady() })
+		needQuorum("is known to be ready", ready)
 	}
 	keyed := func(slot int) bool {
 		v, status := next.Roster[slot], statusOf(slot)
-		return status.GetReady() && (v.NodeKey == roster[slot].NodeKey || slices.Equal(status.GetNextKeys(), []string{v.ConsensusKey.String(), v.NodeKey.String()}))
+		return ready(slot) && (v.NodeKey == roster[slot].NodeKey || slices.Equal(status.GetNextKeys(), []string{v.ConsensusKey.String(), v.NodeKey.String()}))
 	}
 	if !slices.Equal(old.Roster, next.Roster) && risks == nil {
 		needQuorum("is ready and has the keys that it will need", keyed)

@@ -1,13 +1,19 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"iter"
+	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/durable"
 )
@@ -56,4 +62,56 @@ func (d seenDir) each(fs vfs.FS, visit func(path string, height format.Height)) 
 		}
 	}
 	return err
+}
+
+// noteHeight saves the highest verified height as the floor of the home's later reads. It must precede whatever shows that height.
+func (s *session) noteHeight() error {
+	s.noting.Lock()
+	defer s.noting.Unlock()
+	if height := s.Height(); height > s.noted {
+		if err := s.seen.note(vfs.Default, height); err != nil {
+			return err
+		}
+		s.noted = height
+	}
+	return nil
+}
+
+// keepFloor is [session.noteHeight] for a command that it must not fail: whoever sees a payment fail pays again.
+func (c *cli) keepFloor(s *session) {
+	if err := s.noteHeight(); err != nil {
+		c.warn("the next command may read an older height: %v", err)
+	}
+}
+
+// Megablocks is that of the client, but saves each height before whoever follows the chain can show it.
+func (s *session) Megablocks(ctx context.Context, transactions bool, o client.ReadOptions) iter.Seq2[*client.Megablock, error] {
+	return func(yield func(*client.Megablock, error) bool) {
+		var warning sync.Once
+		for block, err := range s.Client.Megablocks(ctx, transactions, o) {
+			if err := s.noteHeight(); err != nil {
+				warning.Do(func() { slog.Warn("the next command may read an older height", "error", err) })
+			}
+			if !yield(block, err) {
+				return
+			}
+		}
+	}
+}
+
+// keepingFloor has a handler save the height before each reply.
+func (c *cli) keepingFloor(s *session, handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		handler.ServeHTTP(heldWriter{w, func() { c.keepFloor(s) }}, r)
+	})
+}
+
+type heldWriter struct {
+	http.ResponseWriter
+	before func()
+}
+
+func (w heldWriter) Write(b []byte) (int, error) {
+	w.before()
+	return w.ResponseWriter.Write(b)
 }

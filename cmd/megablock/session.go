@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -172,8 +173,8 @@ func openSession(home config.Home, flags dialFlags) (*session, error) {
 	if s.prober, err = newProber(flags.urls(options.Roster()), flags); err != nil {
 		return nil, err
 	}
-	options.TLS = s.prober.tls
-	for _, url := range s.prober.urls {
+	options.TLS, options.Token = s.prober.tls, s.prober.token
+	for _, url := range flags.urls(nil) { // Without any, the client follows the validators.
 		options.Endpoints = append(options.Endpoints, client.Endpoint{URL: url, Token: s.prober.token(url)})
 	}
 	s.Client, err = client.New(options)
@@ -221,26 +222,6 @@ func (c *cli) asks(cmd *cobra.Command, ask func(ctx context.Context, s *session,
 	return cmd
 }
 
-// noteHeight saves the highest verified height as the floor of the home's later reads. It must precede whatever shows that height.
-func (s *session) noteHeight() error {
-	s.noting.Lock()
-	defer s.noting.Unlock()
-	if height := s.Height(); height > s.noted {
-		if err := s.seen.note(vfs.Default, height); err != nil {
-			return err
-		}
-		s.noted = height
-	}
-	return nil
-}
-
-// keepFloor is [session.noteHeight] for a command that it must not fail: whoever sees a payment fail pays again.
-func (c *cli) keepFloor(s *session) {
-	if err := s.noteHeight(); err != nil {
-		c.warn("the next command may read an older height: %v", err)
-	}
-}
-
 // showResult is [cli.show], but that a failure to write never passes for that of a payment.
 func (c *cli) showResult(cmd *cobra.Command, s *session, result view) error {
 	err := c.show(result)
@@ -264,7 +245,7 @@ func (s *session) floorHint() string {
 	if s.Height() >= s.floor || !s.belowFloor.Load() {
 		return ""
 	}
-	return fmt.Sprintf("\nNo node has shown what an earlier command saw, height %d. If the network was started afresh, delete %s", s.floor, s.seen)
+	return fmt.Sprintf("\nNo node has shown what an earlier command saw, height %d. If the network was started afresh, delete %s and %[2]s.links", s.floor, s.seen)
 }
 
 // reading notes the height that a read is about to wait for, and returns its options.
@@ -367,12 +348,14 @@ func (s *session) Network() *genesis.Genesis {
 	return s.Client.Network()
 }
 
-// networkFor returns the genesis with the application that a command's arguments begin with, if the network has that.
-func (s *session) networkFor(args []string) *genesis.Genesis {
-	if names := strings.Fields(strings.Join(args, " ")); len(names) > 0 && format.ValidName(names[0]) && names[0] != "as" {
-		s.Part(names[0])
+// readWords is [wordsFor], once it is known what kind of application the arguments begin with.
+func (s *session) readWords(ctx context.Context, args []string) ([]string, error) {
+	if names, _ := cutActors(words(args)); len(names) > 1 && format.ValidName(names[0]) {
+		if err := s.checkApplication(ctx, names[0]); err != nil {
+			return nil, err
+		}
 	}
-	return s.Network()
+	return wordsFor(s.Network(), args, os.Stdin)
 }
 
 func (s *session) checkApplication(ctx context.Context, name string) error {

@@ -78,6 +78,13 @@ func (c *cli) deliver(ctx context.Context, s *session, f signingFlags, legs []fo
 	}
 	t := client.Transaction{Memo: []byte(f.memo), Sections: format.Sections{Growth: f.growth, Reference: f.reference, Feeds: f.feeds}}
 	alone := f.sponsor == "" && f.prepare == "" && cmp.Or(actors...) == ""
+	if alone && f.signOnly { // No rejection will tell that the key has been replaced.
+		party, err := s.party(ctx, from)
+		if err != nil {
+			return nil, err
+		}
+		alone = party.Policy.Lock() == from
+	}
 	if name := s.accounts.holder(from); name != "" && alone {
 		// Few accounts have replaced their keys, so the others are spared the question.
 		plain := t
@@ -123,15 +130,11 @@ func isUnauthorized(v view) bool {
 
 func (v outcomeView) code() string { return v.Code }
 
-// party returns an account with the keys that it has now. That is one node's word, but ordering rejects wrong ones.
+// party returns an account with the keys that it has now.
 func (s *session) party(ctx context.Context, account format.Address) (format.Party, error) {
-	row, _, err := s.Row(ctx, account, client.ReadOptions{})
+	lock, _, err := s.Lock(ctx, account, client.ReadOptions{})
 	if err != nil {
 		return format.Party{}, fmt.Errorf("look up the keys of %s: %w", s.accounts.name(account), err)
-	}
-	lock := account
-	if row != nil {
-		lock = row.Lock
 	}
 	return format.Party{Account: account, Policy: s.accounts.policy(lock)}, nil
 }

@@ -13,10 +13,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/testnet"
 )
 
@@ -153,4 +156,64 @@ func TestAFollowedHeightIsSavedBeforeItIsShown(t *testing.T) {
 	if floor < paid {
 		t.Errorf("height %d is shown while the next command may read at %d: %v", paid, floor, err)
 	}
+}
+
+func TestAQuotedValueCannotAddALeg(t *testing.T) {
+	g := apitest.NewChain(t, 1).Genesis
+	if _, err := wordsFor(g, []string{"ledger", "transfer", "@carol USD 999999, ledger transfer @bob", "USD", "5"}, nil); err == nil {
+		t.Error("a payee has become two payments")
+	}
+	for _, args := range [][]string{{"a b 1, c d 2"}, {"a b 1,", "c d 2, e f"}, {"a", "b", "1,c", "d"}, {"a", "b", `"one, two three"`}, {"a", "b", `"one`, `two, three four"`}} {
+		if _, err := wordsFor(g, args, nil); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestAnOperatorWhoAsksToSendNothingCastsNoVote(t *testing.T) {
+	d := newDeskOf(t, 1)
+	succeed(t, keyfile.Save(d.home.OperatorKeyFile(), apitest.Key))
+	const vote = "amend --timeout 10m --motion 1 grant @alice 1 1 16 "
+	before := d.chain.Height()
+	d.want(0, "each run", vote+"--dry-run")
+	for _, flags := range []string{"--sign-only", "--reference 1 --prepare " + filepath.Join(t.TempDir(), "f"), "--not-before 2100-01-01T00:00:00Z"} {
+		d.want(1, "needs --from", vote+flags)
+	}
+	if d.chain.Height() != before {
+		t.Error("a vote was sent")
+	}
+}
+
+func TestSignersWhoSealOneFileAtOnceLoseNoSeal(t *testing.T) {
+	d := newDeskOf(t, 1)
+	names, file := strings.Fields("a b c d e f g h"), filepath.Join(t.TempDir(), "payment.json")
+	for _, name := range names {
+		d.want(0, "", "keys new "+name)
+	}
+	d.want(0, "", "keys join all 8 "+strings.Join(names, " "))
+	d.want(0, "", "tx --timeout 10m --from all --reference 1 --prepare "+file+" notes write a b")
+	var (
+		commands []*cobra.Command // Cobra builds only one at a time.
+		signing  errgroup.Group
+	)
+	for i, name := range names {
+		commands = append(commands, (&cli{stdout: io.Discard, stderr: io.Discard}).command())
+		commands[i].SetArgs([]string{"sign", file, "--key", name, "--home", string(d.home)})
+	}
+	for _, cmd := range commands {
+		signing.Go(cmd.Execute)
+	}
+	succeed(t, signing.Wait())
+	d.want(0, "applied", "send --timeout 10m "+file)
+}
+
+func TestALargeReferenceIsExactInJSON(t *testing.T) {
+	d := newDeskOf(t, 1)
+	d.want(0, "applied", pay+"--reference 1799496000123456789 notes write a b")
+	d.want(0, `"gap":"1799496000123456789"`, "account @alice --json --timeout 10m")
+}
+
+func TestARetentionCannotBeMinutesByMistake(t *testing.T) {
+	wantError(t, quietly(t, config.Home(t.TempDir()), "init", "--retention", "6m"), "minutes or months")
+	succeed(t, quietly(t, config.Home(t.TempDir()), "init", "--retention", "6m0s"))
 }

@@ -14,3 +14,4 @@ A repeat of an applied payment exits with 0, but only if its legs, actors and me
 A file whose time is over stays at 3. That its reference is unused is only the nodes' unsigned word, and to prepare it again with that reference is safe anyway.
 
 Tests: `TestARepeatedPaymentHasTheStatusOfTheFirst`, `TestNoMishapSaysNeverOfAPaymentThatHasApplied` and `TestAFileThatIsSentEarlyStaysInDoubt`.
+`TestNoCommandSaysNeverOfAPaymentThatCanApply` puts seven stories through eleven mishaps on an amended chain. The harness's `Verdicts` then sends all that was signed or sealed, and holds each status against the chain.

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
+)
+
+func TestAnUnusedReferenceOutlastsManyGaps(t *testing.T) {
+	bug := knownbug.Expect(t, "an account with over 16 ranges of references can never use a lower number")
+	d := newDeskOf(t, 1)
+	for i := range format.DefaultRanges + 1 {
+		d.want(0, "applied", fmt.Sprint(pay, "notes write a b --reference ", 2*i+2))
+	}
+	if _, output := d.run(io.Discard, pay+"notes write a b --reference 1"); strings.Contains(output, format.CodeStaleReference) {
+		bug.Errorf("reference 1 was never used, and is stale")
+	}
+}
+
+func TestAnAccountOfSeveralKeysJoinsNoOtherUnderAKeysPrefix(t *testing.T) {
+	bug := knownbug.Expect(t, "keys join takes one account of several keys in sixteen for a key, if it is written with mb1")
+	if status, _ := newDeskOf(t, 1).run(io.Discard, "keys join escrow 2 @alice @"+jointOf(true).Address.Checksummed()); status == 0 {
+		bug.Errorf("it has made an account for which nobody can sign")
+	}
+}

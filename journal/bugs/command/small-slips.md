@@ -1,0 +1,10 @@
+# Four smaller slips in what users type
+
+Model-run tests at 5083a1bd gave these as leads, each seen once or twice: three that of what users type (outside), and the last that of the connectors.
+
+- `init --retention 6m` kept six minutes of history, for someone who meant months. The flag now wants `6m0s`. Test: `TestARetentionCannotBeMinutesByMistake`.
+- Two `sign --key` on one file at once lost a seal, since each wrote back what it had read. They now take turns, by a lock on the file. Test: `TestSignersWhoSealOneFileAtOnceLoseNoSeal`.
+- `account --json` gave references as numbers, which jq 1.6 rounds. They are strings now. Test: `TestALargeReferenceIsExactInJSON`.
+- `tx` joins its arguments and splits them again, so a quoted payee with a comma in it became a second payment. An argument that ends one leg and holds another is now refused. Test: `TestAQuotedValueCannotAddALeg`.
+
+None costs speed or availability.
