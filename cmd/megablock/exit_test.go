@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/keyfile"
@@ -127,4 +129,12 @@ func TestAFileThatIsSentEarlyStaysInDoubt(t *testing.T) {
 	d.want(0, "", "sign --key alice "+file)
 	id := idSent(d.want(3, "anyone can send it", "send --timeout 10m "+file))
 	d.want(3, "untimely", "receipt --timeout 10m "+id)
+}
+
+// Whoever reads the history can put its bytes into another transaction.
+func TestAnABCIApplicationsRejectionIsNoNever(t *testing.T) {
+	r := &client.Receipt{Receipt: format.Receipt{Outcome: format.Reject(0, "abci_32", "the application returned code 32")}}
+	if _, err := new(session).conclude(t.Context(), r, receiptView{outcomeView: viewOutcome(r.Outcome)}); err == nil || exitStatus(err) != 3 {
+		t.Errorf("status %d: %v", exitStatus(err), err)
+	}
 }

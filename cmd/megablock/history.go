@@ -185,7 +185,7 @@ To send the same reference again is always safe. Only after a rejection does a p
 		}
 		if e := fate.Entry; e != nil {
 			receipt := s.explain(ctx, e.Receipt, e.Tx)
-			return receipt, withStatus(exitFailure, receipt.failure())
+			return receipt, receipt.verdict()
 		}
 		v := referenceView{Status: fate.Use.String(), Height: fate.Height, Agreed: fate.Agreement == client.OfAThird, Advice: "send it with this same reference, which cannot pay twice"}
 		if fate.Use != format.Unused {

@@ -79,11 +79,11 @@ func (s *session) conclude(ctx context.Context, r *client.Receipt, v receiptView
 		v.tx, v.ranAsBundle = cmp.Or(v.tx, details.Tx), details.Ordered > 0
 	}
 	if v.tx == nil {
-		return v, withStatus(exitFailure, v.failure())
+		return v, v.verdict()
 	}
 	holder, reference := v.tx.Reference()
 	if v.ranAsBundle || r.Decides(v.tx) {
-		return v, withStatus(exitFailure, v.failure())
+		return v, v.verdict()
 	}
 	fate, err := s.Reference(ctx, holder, reference, client.ReadOptions{})
 	if err != nil || fate.Entry == nil {
@@ -99,7 +99,7 @@ func (s *session) conclude(ctx context.Context, r *client.Receipt, v receiptView
 	}
 	other := s.explain(ctx, fate.Entry.Receipt, fate.Entry.Tx)
 	other.Copy = &copyView{v.ID, v.outcomeView, v.chargeView}
-	return other, withStatus(exitFailure, other.failure())
+	return other, other.verdict()
 }
 
 // samePayment reports whether two transactions do the same for the same accounts, whoever signed and sent them, and whenever.
