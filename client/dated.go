@@ -5,11 +5,16 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 
 	"connectrpc.com/connect"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/api/apicodec"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
 // checkDated demands the signatures of each entry that only past validators certify. The fate of a
@@ -25,8 +30,12 @@ func (c *Client) checkDated(ctx context.Context, subject format.Subject, entries
 		if subject.Reference == 0 {
 			continue
 		}
-		if upheld, known := c.upheld(ctx, e.Certificate.Manifest); known && !upheld || !known && !holderSignedExpiry(e.Tx) {
-			return unverifiable("only past validators certify transaction %s, and too few of today's confirm height %d", e.ID, e.Height)
+		needed := !holderSignedExpiry(e.Tx)
+		if upheld, known := c.upheld(ctx, e.Certificate.Manifest, needed); known && !upheld {
+			return unverifiable("past validators certify transaction %s at height %d, for which today's have another root", e.ID, e.Height)
+		} else if needed && !upheld {
+			return fmt.Errorf("only past validators certify the reference's use at height %d, which too few of today's show: "+
+				"ask for the receipt of the ID that you sent", e.Height)
 		}
 	}
 	return nil
@@ -39,34 +48,59 @@ func holderSignedExpiry(tx *format.Tx) bool {
 }
 
 // upheld reports whether over a third of the power has a manifest's root, or another. That is not known if too few have any.
-func (c *Client) upheld(ctx context.Context, m *format.Manifest) (upheld, known bool) {
+// It asks the validators among the endpoints, or all of them.
+func (c *Client) upheld(ctx context.Context, m *format.Manifest, askAll bool) (upheld, known bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	roots := make(chan reply[string], len(c.links()))
-	for _, l := range c.links() {
+	roster := c.Roster(c.Height())
+	services := c.reach(ctx, roster, askAll)
+	type word struct {
+		power int64
+		root  string
+	}
+	words := make(chan word, len(services))
+	for slot, service := range services {
 		go func() {
-			r := reply[string]{endpoint: l.index}
-			response, err := l.service.GetRoots(ctx, connect.NewRequest(&apiv1.GetRootsRequest{Height: uint64(m.Height)}))
-			if r.err = err; err == nil {
-				r.result = response.Msg.GetCombinedRoot()
+			w := word{power: roster.Power(slot)}
+			if response, err := service.GetRoots(ctx, connect.NewRequest(&apiv1.GetRootsRequest{Height: uint64(m.Height)})); err == nil {
+				w.root = response.Msg.GetCombinedRoot()
 			}
-			roots <- r
+			words <- w
 		}()
 	}
-	var same, other, heard testimony
-	for range c.links() {
-		r := <-roots
-		if heard.add(c.router, r.endpoint); r.result == m.Root.String() {
-			same.add(c.router, r.endpoint)
-		} else if r.err == nil {
-			other.add(c.router, r.endpoint)
+	var same, other, heard int64
+	for range services {
+		w := <-words
+		if heard += w.power; w.root == m.Root.String() {
+			same += w.power
+		} else if w.root != "" {
+			other += w.power
 		}
-		if upheld = same.convincing(c.router); upheld || other.convincing(c.router) {
-			return upheld, true
+		if max(same, other) > roster.Total()/3 {
+			return same > other, true
 		}
-		if heard.power > c.router.total()*2/3 && len(other.witnesses) == 0 {
+		if heard >= roster.Quorum() && other == 0 {
 			break
 		}
 	}
 	return false, false
+}
+
+// reach returns the validators among the endpoints, by slot. If asked it adds the others, without a token, until ctx ends.
+func (c *Client) reach(ctx context.Context, roster genesis.Roster, all bool) map[int]apiv1connect.NodeServiceClient {
+	services := map[int]apiv1connect.NodeServiceClient{}
+	for slot, v := range roster {
+		if !all || v.Power == 0 || !isURL(v.API) {
+			continue
+		}
+		if transport, err := newTransport(ctx, c.seating.config.TLS); err == nil {
+			services[slot] = apicodec.NewClient(&http.Client{Transport: transport, CheckRedirect: stay}, v.API, maxReplyBytes)
+		}
+	}
+	for _, l := range c.links() {
+		if v := c.router.validatorAt(l.index); !v.IsVacant() && roster.Slot(v.Name) >= 0 {
+			services[roster.Slot(v.Name)] = l.service
+		}
+	}
+	return services
 }

@@ -225,3 +225,26 @@ func TestOneNodeCannotHideAReferenceFromTypeScript(t *testing.T) {
 		ts.Concludes(t, `^"`+want, &g, 1, ts.Question{"reference", holder[:], 7})
 	}
 }
+
+func TestAClientOfOneFollowerLearnsAFateThatPastValidatorsCertified(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	d, holder, key := newDynasty(), format.AddressOf(newKey(0)), newKey(2)
+	d.amend(100, 1)
+	draft := format.Draft{Genesis: d.Genesis().Hash(), Expiry: 15, Legs: []format.Leg{{App: "a"}}, Sections: format.Sections{
+		Reference: 7, Parties: []format.Party{{Account: holder, Policy: format.OneKey(format.AddressOf(key))}}, Actors: []uint8{0},
+	}}
+	draft.Seals = []format.Seal{draft.Seal(0, format.AddressOf(key), key)}
+	node, g := chronicler{dynasty: d, tx: must.Get(draft.Sign(key))}, *d.Genesis()
+	g.Validators = slices.Clone(g.Validators)
+	for i := range g.Validators {
+		g.Validators[i].API = node.serve(t)
+	}
+	follower := node.serve(t)
+	client := must.Get(New(Config{Genesis: &g, Endpoints: []Endpoint{{URL: follower}}, Retry: Retry{After: time.Hour, Tries: 1}}))
+	defer client.Close()
+	must.Get(client.Terms(t.Context(), ReadOptions{}))
+	if _, err := client.History(t.Context(), HistoryQuery{Subject: format.Subject{Account: holder, Reference: 7}, NewestFirst: true}, ReadOptions{}); err != nil {
+		t.Error(err)
+	}
+	ts.NotFooled(t, &g, follower, follower, ts.Question{"reference", holder[:], 7})
+}

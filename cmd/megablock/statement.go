@@ -186,6 +186,12 @@ func (c timedChain) Query(ctx context.Context, q client.Query, o client.ReadOpti
 	return c.session.Query(ctx, q, o)
 }
 
+func (c timedChain) History(ctx context.Context, q client.HistoryQuery, o client.ReadOptions) (*client.HistoryPage, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	return c.session.History(ctx, q, o)
+}
+
 // A unit is how a statement shows an asset.
 type unit struct {
 	name     string

@@ -11,8 +11,11 @@ So for a reference the client also asks today's validators for the root. If they
 
 The first attempt refused the forgery and then every honest answer, since the forged certificate stayed in the cache for its height. Such a certificate no longer stands in for another.
 
-**Cost.** One call to each endpoint, for such entries only. Once over two thirds of the power has changed keys and pruned the height, `reference` cannot confirm a prepared file or a payment by replaced keys. `receipt` still can.
+The second asked only the client's own endpoints. A model-run retest showed that a client of one follower then never learnt the fate of a prepared file (payer-1). Where nothing else can decide, it now asks the charter's validators, named or not.
+To believe the one follower would have been simpler, but it may be the forger.
+
+**Cost.** One call to each validator, for such entries only. Once over two thirds of the power has changed keys and pruned the height, `reference` cannot confirm a prepared file or a payment by replaced keys. `receipt` still can.
 
 **What remains.** Past validators can still invent their own transactions at their own heights, as security.md says.
 
-**Test.** `TestAPastQuorumCannotForgeTheFateOfAReference`.
+**Tests.** `TestAClientOfOneFollowerLearnsAFateThatPastValidatorsCertified` and `TestAPastQuorumCannotForgeTheFateOfAReference`.

@@ -82,16 +82,21 @@ export class Chain {
     if (!this.verifier.isDated(certificate)) return;
     verifySignatures(transaction, this.verifier.genesis.hash);
     if (!ofReference) return;
-    proven((await this.#upheld(certificate, signal)) ?? holderSignedExpiry(transaction.body),
-      `only past validators certify transaction ${transaction.id}, and too few of today's confirm height ${certificate.height}`);
+    const needed = !holderSignedExpiry(transaction.body);
+    const upheld = await this.#upheld(certificate, needed ? this.router.withAllValidators : this.router.nodes, signal);
+    proven(upheld !== false, `past validators certify transaction ${transaction.id} at height ${certificate.height}, for which today's have another root`);
+    if (needed && !upheld) {
+      throw new Unanswered(`only past validators certify the reference's use at height ${certificate.height}, which too few of today's show: `
+        + "ask for the receipt of the ID that you sent");
+    }
   }
 
   /** Whether over a third of the power has a certificate's root or another one, or undefined if too few have any. */
-  #upheld({ height, combined }: Certificate, signal: AbortSignal): Promise<boolean | undefined> {
+  #upheld({ height, combined }: Certificate, nodes: Node[], signal: AbortSignal): Promise<boolean | undefined> {
     const { router, verifier } = this;
     return new Promise((resolve) => {
       const [same, other, heard]: Node[][] = [[], [], []];
-      void Promise.all(router.nodes.map(async (node) => {
+      void Promise.all(nodes.filter((node) => router.validatorsOf([node]).length > 0).map(async (node) => {
         const reply = await node.api.getRoots({ height: BigInt(height) }, { timeoutMs: callMs, signal }).catch(() => undefined);
         if (reply) (reply.combinedRoot === hex(combined) ? same : other).push(node);
         if (router.includesHonest(same) || router.includesHonest(other)) resolve(router.includesHonest(same));

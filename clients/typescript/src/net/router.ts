@@ -1,5 +1,6 @@
 // Where a request goes, and when it goes somewhere else too.
 import { Refused, Unanswered, wellFormed } from "../errors.js";
+import type { Validator } from "../format/genesis.js";
 import { ErrorCode } from "../gen/megablock/api/v1/error_pb.js";
 import type { Verifier } from "../verify/verifier.js";
 import { type Access, type Endpoint, explain, Node } from "./node.js";
@@ -56,9 +57,18 @@ export class Router {
   /** The given endpoints, or else those of the validators that are in force or announced. */
   get nodes(): Node[] {
     const { verifier } = this;
-    const listed = () => [...new Set([verifier.charterAt(verifier.height), verifier.newest])].flatMap((charter) => charter.validators)
-      .filter((v) => v.power > 0n && /^https?:/i.test(v.api) && URL.canParse(v.api)).map((v): Endpoint => ({ url: v.api }));
-    return [...new Set((this.endpoints ?? listed()).map((endpoint) => {
+    return this.#dial(this.endpoints ?? endpointsOf([...new Set([verifier.charterAt(verifier.height), verifier.newest])].flatMap((charter) => charter.validators)));
+  }
+
+  /** Those nodes, and each validator in force that is not among them. */
+  get withAllValidators(): Node[] {
+    const { nodes, verifier } = this;
+    const given = new Set(this.validatorsOf(nodes));
+    return [...nodes, ...this.#dial(endpointsOf(verifier.charterAt(verifier.height).validators.filter((v) => !given.has(v))))];
+  }
+
+  #dial(endpoints: Endpoint[]): Node[] {
+    return [...new Set(endpoints.map((endpoint) => {
       const node = this.#nodes.get(endpoint.url) ?? new Node(endpoint, this.access);
       this.#nodes.set(endpoint.url, node);
       return node;
@@ -177,6 +187,9 @@ export class Router {
     for (const node of this.#nodes.values()) node.connection.close();
   }
 }
+
+const endpointsOf = (validators: Validator[]): Endpoint[] =>
+  validators.filter((v) => v.power > 0n && /^https?:/i.test(v.api) && URL.canParse(v.api)).map((v) => ({ url: v.api }));
 
 const anyOf = <T>(list: T[]): T => list[Math.floor(Math.random() * list.length)];
 

@@ -34,6 +34,7 @@ type Chain interface {
 	Terms(ctx context.Context, o client.ReadOptions) (*client.Terms, error)
 	Schema(ctx context.Context, application string, o client.ReadOptions) (*client.Schema, error)
 	Query(ctx context.Context, q client.Query, o client.ReadOptions) (*client.Answer, error)
+	History(ctx context.Context, q client.HistoryQuery, o client.ReadOptions) (*client.HistoryPage, error)
 	Charters() []*genesis.Charter
 }
 

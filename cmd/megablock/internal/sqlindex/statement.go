@@ -168,16 +168,39 @@ func (s *Statement) reconcile(ctx context.Context, chain Chain, g *genesis.Genes
 	return nil
 }
 
-// Reach doubts a statement whose period has no end, unless its closing balances are still those of a later height.
+// Reach doubts a statement whose period has no end, unless the account has not moved between the index's last height and a later one.
 func (s *Statement) Reach(ctx context.Context, chain Chain, height format.Height) {
 	if !s.period.Until.IsZero() || height <= s.Last {
 		return
 	}
-	if later, err := proveBalances(ctx, chain, s.account, slices.Collect(maps.Keys(s.proven)), height); err != nil {
-		s.Doubt(fmt.Errorf("the index ends at height %d, and the balances of height %d cannot be read: %w", s.Last, height, err))
-	} else if !maps.Equal(later, s.proven) {
-		s.Doubt(fmt.Errorf("the index ends at height %d, and by height %d the balances had changed: run 'megablock index --once'", s.Last, height))
+	if moved, err := s.movedBy(ctx, chain, height); err != nil {
+		s.Doubt(fmt.Errorf("the index ends at height %d, and what the account did up to height %d cannot be read: %w", s.Last, height, err))
+	} else if moved {
+		s.Doubt(fmt.Errorf("the index ends at height %d, and by height %d the account had moved again: run 'megablock index --once'", s.Last, height))
 	}
+}
+
+// movedBy compares the proven balances. Only the account's history can show an asset that is new to it.
+func (s *Statement) movedBy(ctx context.Context, chain Chain, height format.Height) (bool, error) {
+	later, err := proveBalances(ctx, chain, s.account, slices.Collect(maps.Keys(s.proven)), height)
+	if err != nil || !maps.Equal(later, s.proven) {
+		return true, err
+	}
+	inLedger := func(leg format.Leg) bool { return leg.App == ledger.App.Name }
+	q := client.HistoryQuery{Subject: format.Subject{Account: s.account}, Cursor: format.Cursor{Height: s.Last + 1}}
+	for q.Cursor.Height <= height {
+		page, err := chain.History(ctx, q, client.ReadOptions{MinHeight: height})
+		if err != nil {
+			return false, err
+		}
+		for _, e := range page.Entries {
+			if e.Height <= height && e.Outcome.Status == format.Applied && slices.ContainsFunc(e.Tx.Legs, inLedger) {
+				return true, nil
+			}
+		}
+		q.Cursor = page.Next
+	}
+	return false, nil
 }
 
 // sums add up an asset's movements, by how they lie to a period.

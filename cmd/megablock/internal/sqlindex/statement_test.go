@@ -19,6 +19,10 @@ func (balanceChain) Roots(_ context.Context, o client.ReadOptions) (*client.Cert
 	return certificateOf(o.Height), nil
 }
 
+func (balanceChain) History(_ context.Context, _ client.HistoryQuery, o client.ReadOptions) (*client.HistoryPage, error) {
+	return &client.HistoryPage{Next: format.Cursor{Height: o.MinHeight + 1}, Done: true}, nil
+}
+
 func day(n int) time.Time { return time.Unix(0, 0).AddDate(0, 0, n) }
 
 // quietIndex returns an index of the days from first to the ninth, in which nothing happened.
@@ -66,6 +70,21 @@ func (c bondChain) Query(ctx context.Context, q client.Query, o client.ReadOptio
 		return &client.Answer{Value: format.Values{format.Uint(500)}.Append(nil)}, nil
 	}
 	return c.balanceChain.Query(ctx, q, o)
+}
+
+// History has a transaction in the ledger at height 15.
+func (bondChain) History(context.Context, client.HistoryQuery, client.ReadOptions) (*client.HistoryPage, error) {
+	entry := client.Entry{Receipt: &client.Receipt{Receipt: format.Receipt{Height: 15}}, Tx: settled("", client.Leg("ledger", "deposit")).Tx}
+	return &client.HistoryPage{Entries: []client.Entry{entry}, Next: format.Cursor{Height: 21}, Done: true}, nil
+}
+
+func TestAStatementNoticesAnAssetThatCameAfterItsIndex(t *testing.T) {
+	for seen, reconciled := range map[format.Height]bool{14: true, 15: false} {
+		s := must.Get(quietIndex(t, 1).Statement(t.Context(), bondChain{}, new(genesis.Genesis), payee, Period{}))
+		if s.Reach(t.Context(), bondChain{}, seen); (s.Unreconciled == nil) != reconciled {
+			t.Errorf("if the home has seen height %d: %v", seen, s.Unreconciled)
+		}
+	}
 }
 
 func TestAStatementOfALateIndexSaysThatItMayLackAnAsset(t *testing.T) {
