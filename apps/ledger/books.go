@@ -55,10 +55,21 @@ func find(state appkit.Reader, name string) (unit, error) {
 	if _, listed := issuers.Lookup(state, asset.Name(name)); listed {
 		return unitOf(name), nil
 	}
-	if leg, isLeg := state.(*appkit.Leg); isForeign(name) && (!isLeg || leg.Rules > 0) {
+	if isForeign(name) && knowsForeign(state) {
 		return unit{name: name, id: -1, foreign: true}, nil
 	}
 	return unit{}, err
+}
+
+// knowsForeign reports whether the rules in force have assets that other applications issue.
+func knowsForeign(state appkit.Reader) bool {
+	switch state := state.(type) {
+	case *appkit.Leg:
+		return state.Rules > 0
+	case *appkit.Query:
+		return state.Rules > 0
+	}
+	return true
 }
 
 // isForeign reports whether another application could issue an asset under its own name.
