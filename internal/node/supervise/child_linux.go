@@ -1,6 +1,7 @@
 package supervise
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -37,13 +38,21 @@ func start(cmd *exec.Cmd) (<-chan error, error) {
 	children.Lock()
 	defer children.Unlock()
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	if err := cmd.Start(); err != nil {
+	held, lifeline, err := os.Pipe()
+	if err != nil {
 		return nil, err
 	}
+	defer held.Close()
+	cmd.ExtraFiles = append(make([]*os.File, heldDescriptor-3), held)
+	if err := cmd.Start(); err != nil {
+		return nil, errors.Join(err, lifeline.Close())
+	}
+	killGroupOnClose(held, cmd.Process.Pid)
 	pid, exited := cmd.Process.Pid, make(chan error, 1)
 	children.awaited[pid] = true
 	go func() {
 		exited <- cmd.Wait()
+		lifeline.Close()
 		children.Lock()
 		defer children.Unlock()
 		delete(children.awaited, pid)
@@ -53,6 +62,19 @@ func start(cmd *exec.Cmd) (<-chan error, error) {
 		}
 	}()
 	return exited, nil
+}
+
+// heldDescriptor is where a child finds its end of the lifeline: above those that shell scripts use.
+const heldDescriptor = 10
+
+// killGroupOnClose has the kernel kill a process group once the writing end of a pipe closes, as it does when this process
+// dies. The parent-death signal reaches only the child, and not what a wrapper has started. That must only keep the reading end open.
+func killGroupOnClose(reading *os.File, group int) {
+	for _, setting := range [][2]int{{unix.F_SETOWN, -group}, {unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}} {
+		if _, err := unix.FcntlInt(reading.Fd(), setting[0], setting[1]); err != nil {
+			return // A sandbox may lack this.
+		}
+	}
 }
 
 // reap reaps the children that have ended, up to the first that is awaited.

@@ -2,7 +2,7 @@
 //
 // A child has a process group of its own, so a terminal's Ctrl-C reaches only
 // its parent, which then stops it in good order. On Linux the kernel kills the
-// child if the parent dies first, even by SIGKILL.
+// whole group if the parent dies first, even by SIGKILL.
 package supervise
 
 import (
@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -29,6 +30,8 @@ const (
 	DefaultGrace = 10 * time.Second
 	// NoGrace has a child killed before it can act on SIGTERM.
 	NoGrace time.Duration = -1
+	// Reprieve is enough to copy a large state, and start an application on it.
+	Reprieve = time.Hour
 
 	// Transactions wait while their application is down, so the first restart
 	// is prompt, and even one that always crashes is tried every second.
@@ -53,6 +56,10 @@ type Process struct {
 	PIDFile string
 	// Grace is how long the child has to obey SIGTERM. Zero means ten seconds.
 	Grace time.Duration
+	// ReprieveFile, if the child has made it by then, gives it [Reprieve] more.
+	ReprieveFile string
+
+	own bool // the command once named this process's own program, as by a link that has changed since
 }
 
 // Run runs the process once. When ctx ends it stops the process and returns
@@ -102,6 +109,9 @@ func (p Process) run(ctx context.Context, output *lumberjack.Logger) (stopped bo
 	defer runtime.UnlockOSThread()
 
 	cmd := exec.Command(p.Command[0], p.Command[1:]...)
+	if p.own || p.isOwnProgram() {
+		keepRelease(cmd)
+	}
 	cmd.Env = append(os.Environ(), p.Env...)
 	cmd.Dir = p.Dir
 	cmd.Stdout, cmd.Stderr = lossy{output}, lossy{output}
@@ -139,8 +149,13 @@ func (p Process) run(ctx context.Context, output *lumberjack.Logger) (stopped bo
 	if grace == 0 {
 		grace = DefaultGrace
 	}
-	force := time.AfterFunc(grace, func() { signalGroup(syscall.SIGKILL) })
+	force := time.AfterFunc(grace, func() {
+		if _, err := os.Stat(p.ReprieveFile); err != nil {
+			signalGroup(syscall.SIGKILL)
+		}
+	})
 	defer force.Stop()
+	defer time.AfterFunc(grace+Reprieve, func() { signalGroup(syscall.SIGKILL) }).Stop()
 	if err := <-exited; err != nil && !errors.Is(err, exec.ErrWaitDelay) {
 		return true, fmt.Errorf("%s ended: %w", p.Name, err)
 	}
@@ -152,6 +167,7 @@ type Supervisor struct {
 	log      *slog.Logger
 	restarts *prometheus.CounterVec
 	retired  atomic.Bool
+	started  sync.Map // by name, the time of the last start
 }
 
 // New returns a Supervisor. The registerer may be nil.
@@ -168,6 +184,13 @@ func New(log *slog.Logger, metrics prometheus.Registerer) *Supervisor {
 // Retire ends all restarts, so that no later run hides how the present one ends.
 func (s *Supervisor) Retire() { s.retired.Store(true) }
 
+// Started returns when a process was last started, or the zero time if it never was.
+func (s *Supervisor) Started(name string) time.Time {
+	value, _ := s.started.Load(name)
+	started, _ := value.(time.Time)
+	return started
+}
+
 // Keep runs the process until ctx ends, restarting it whenever it dies. It
 // never gives up: an application's failure must not end the node, and mending
 // the program on disk is then all that recovery takes. It returns how the last
@@ -177,9 +200,11 @@ func (s *Supervisor) Keep(ctx context.Context, p Process) error {
 	defer output.Close()
 	restarts := s.restarts.WithLabelValues(p.Name)
 
+	p.own = p.isOwnProgram()
 	var wait time.Duration
 	for {
 		started := time.Now()
+		s.started.Store(p.Name, started)
 		_, err := p.run(ctx, output)
 		if ctx.Err() != nil {
 			return err
