@@ -12,7 +12,6 @@ import (
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/keyfile"
-	"tidewater.example/megablock/internal/base/knownbug"
 )
 
 // Under nohup a node outlives its terminal. Otherwise it fails, so that its supervisor starts it again.
@@ -93,7 +92,6 @@ func TestANodeRunsAndStopsWhileNobodyReadsItsLog(t *testing.T) {
 
 // Go reports SIGABRT as it does a panic: it writes to standard error itself, and only then exits.
 func TestANodeThatCrashesEndsWhileNobodyReadsItsLog(t *testing.T) {
-	bug := knownbug.Expect(t, "a process that panics beside a stalled reader of its log does not end")
 	v := NewNetworkOf(t, BuiltIn("ledger"), 1).Nodes[0]
 	reader, writer, err := os.Pipe()
 	Check(t, err)
@@ -109,6 +107,6 @@ func TestANodeThatCrashesEndsWhileNobodyReadsItsLog(t *testing.T) {
 	Check(t, cmd.Process.Signal(syscall.SIGABRT))
 	kill := time.AfterFunc(5*time.Second, func() { _ = cmd.Process.Kill() })
 	if err := cmd.Wait(); !kill.Stop() {
-		bug.Errorf("it was still there after 5 s, and ended with: %v", err)
+		t.Errorf("it was still there after 5 s, and ended with: %v", err)
 	}
 }

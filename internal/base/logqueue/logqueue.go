@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"io"
 	"log/slog"
+	"os"
 	"sync"
 	"time"
 )
@@ -21,7 +22,8 @@ const (
 
 // A Queue passes lines on in order. It is safe for concurrent use.
 type Queue struct {
-	out io.Writer
+	out      io.Writer
+	isStderr bool
 
 	mu      sync.Mutex
 	lines   [][]byte // the first is being written
@@ -29,12 +31,16 @@ type Queue struct {
 	limit   int           // of bytes
 	empty   chan struct{} // closed while there are no lines
 	dropped int
+	muted   bool // see [muteIfFull]
 	log     *slog.Logger
 }
 
 // New returns a queue in front of out.
 func New(out io.Writer) *Queue {
 	q := &Queue{out: out, limit: maxBytes, empty: make(chan struct{}), log: slog.New(slog.DiscardHandler)}
+	if out == os.Stderr && os.Stderr.Name() == "/dev/stderr" && realStderr() != nil {
+		q.out, q.isStderr = realStderr(), true
+	}
 	close(q.empty)
 	return q
 }
@@ -51,6 +57,9 @@ func (q *Queue) Write(line []byte) (int, error) {
 	if written := q.add(line); written != nil {
 		await(written, linePatience)
 	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.muted = q.muted || q.isStderr && len(q.lines) > 0 && muteIfFull()
 	return len(line), nil
 }
 
@@ -95,6 +104,10 @@ func (q *Queue) drain() {
 		q.mu.Lock()
 		q.lines[0] = nil
 		q.lines, q.bytes = q.lines[1:], q.bytes-len(line)
+	}
+	if q.muted {
+		unmute()
+		q.muted = false
 	}
 	close(q.empty)
 	log, dropped := q.log, q.dropped
