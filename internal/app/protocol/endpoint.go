@@ -3,17 +3,13 @@ package protocol
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
-	"math/big"
 	"net"
 	"os"
 	"strings"
 	"syscall"
-	"time"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -29,6 +25,9 @@ type Endpoint struct {
 	// other. A tls: address needs both. A socket is guarded by its permissions.
 	Key  ed25519.PrivateKey
 	Peer format.Address
+	// Succession has the steps from this side's earlier keys to Key, oldest first: see [NameSuccessor].
+	// It is then accepted by a peer that still pins one of those.
+	Succession [][]byte
 }
 
 // parse returns the endpoint in the terms of packages net and grpc.
@@ -49,19 +48,18 @@ func (e Endpoint) pinnedTLS() (credentials.TransportCredentials, error) {
 	if len(e.Key) != ed25519.PrivateKeySize || e.Peer == (format.Address{}) {
 		return nil, fmt.Errorf("%s needs a private key, and the other side's public key", e.Address)
 	}
-	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, e.Key.Public(), e.Key)
+	certificate, err := certify(e.Key, e.Key.Public().(ed25519.PublicKey), "")
 	if err != nil {
 		return nil, fmt.Errorf("make a certificate: %w", err)
 	}
 	return credentials.NewTLS(&tls.Config{
 		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: e.Key}},
+		Certificates:           []tls.Certificate{{Certificate: append([][]byte{certificate}, e.Succession...), PrivateKey: e.Key}},
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
 		InsecureSkipVerify:     true, // There is no authority to ask; VerifyConnection pins the key.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) == 0 || !ed25519.PublicKey(e.Peer[:]).Equal(state.PeerCertificates[0].PublicKey) {
+			if !succeeds(e.Peer[:], state.PeerCertificates) {
 				return fmt.Errorf("the other side does not have the key %s", e.Peer)
 			}
 			return nil

@@ -25,7 +25,9 @@ func (t *Terms) at(height format.Height) genesis.Tenant {
 // complete adds what only the charters can tell of a program.
 func (t *Terms) complete(info *Info) {
 	if t != nil {
-		info.RulesFrom, info.Usage.Limit = max(info.RulesFrom, t.firstHeightFor(info.OldestRules)), t.limitAt(info.Height+1, info.Usage.Limit)
+		first := t.firstHeightFor(info.OldestRules)
+		info.RulesFrom, info.Voted = max(info.RulesFrom, first), first > info.RulesFrom
+		info.Usage.Limit = t.limitAt(info.Height+1, info.Usage.Limit)
 	}
 }
 

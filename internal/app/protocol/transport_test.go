@@ -30,7 +30,7 @@ type echo struct {
 }
 
 func (e echo) Info(context.Context) (Info, error) {
-	return Info{"echo", "v1", true, false, true, true, true, true, 4, 1, 3, format.Hash{7}, 2, 9, format.Hash{3}, 8, 4, Usage{5, 6}, Refusal{}}, e.err
+	return Info{"echo", "v1", true, false, true, true, true, true, 4, 1, 3, format.Hash{7}, 2, 9, format.Hash{3}, 8, 4, Usage{5, 6}, Refusal{}, false}, e.err
 }
 
 func (e echo) Describe(_ context.Context, rules uint64) ([]byte, error) {
@@ -262,13 +262,13 @@ func TestTLSAdmitsOnlyThePinnedKeys(t *testing.T) {
 		return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{name}, ed25519.SeedSize))
 	}
 	public := func(name byte) format.Address { return format.AddressOf(key(name)) }
-	listener := must.Get(Listen(t.Context(), Endpoint{"tls:127.0.0.1:0", key('a'), public('n')}))
+	listener := must.Get(Listen(t.Context(), Endpoint{Address: "tls:127.0.0.1:0", Key: key('a'), Peer: public('n')}))
 	serve(t, listener, echo{})
 	for _, c := range []struct {
 		own, peer byte
 		want      error
 	}{{'n', 'a', nil}, {'x', 'a', ErrUnavailable}, {'n', 'x', ErrUnavailable}} {
-		client := dial(t, Endpoint{"tls:" + listener.Addr().String(), key(c.own), public(c.peer)})
+		client := dial(t, Endpoint{Address: "tls:" + listener.Addr().String(), Key: key(c.own), Peer: public(c.peer)})
 		if _, err := client.Info(t.Context()); !errors.Is(err, c.want) {
 			t.Errorf("%c expecting %c gets %v, want %v", c.own, c.peer, err, c.want)
 		}

@@ -12,8 +12,9 @@ import (
 // tryBacklog asks an application that cannot undo work for the queued segments that were ordered before its upgrade.
 // It answers for those that its earlier program has run in [Replica.drain], and refuses any other.
 // That must be known before it commits another height, since the earlier program takes no state beyond the halt height.
+// Any other application need not be asked. A segment keeps the rules of the height that ordered it, which the program may have dropped.
 func (r *Replica) tryBacklog(ctx context.Context, info protocol.Info) (refusal protocol.Refusal, _ error) {
-	if info.Bundles || info.RulesFrom == 0 || info.Height == 0 {
+	if info.Bundles && info.OldestRules == 0 || info.RulesFrom == 0 || info.Height == 0 {
 		return refusal, nil
 	}
 	if queued, err := r.queuedBelow(info.RulesFrom, info.Height); !queued {
@@ -27,6 +28,12 @@ func (r *Replica) tryBacklog(ctx context.Context, info protocol.Info) (refusal p
 	for _, t := range tasks {
 		if t.height >= info.RulesFrom {
 			break
+		}
+		if info.Bundles {
+			if t.rules < info.OldestRules {
+				return protocol.Refusal{Ordered: t.height}, nil
+			}
+			continue
 		}
 		response, err := r.process.Execute(ctx, t.request(version))
 		if errors.Is(err, protocol.ErrEarlierRules) {
