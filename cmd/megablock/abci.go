@@ -18,6 +18,7 @@ import (
 	"tidewater.example/megablock/internal/app/abci"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/durable"
+	"tidewater.example/megablock/internal/node"
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/supervise"
 )
@@ -132,7 +133,7 @@ func runABCI(ctx context.Context, options abci.Config, command []string, dir str
 	return nil
 }
 
-// checkTimeout is how long after the order to stop an application may take to show what it has saved. A node waits 20 s.
+// checkTimeout is how long after the order to stop an application may take to show what it has saved, if no halt is known of.
 const checkTimeout = 18 * time.Second
 
 // closeABCI closes an adapter that was told to stop, and fails if the application's blocks may not be saved.
@@ -141,12 +142,24 @@ func closeABCI(adapter *abci.Adapter, options abci.Config, command []string) err
 	if err := adapter.Close(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithDeadline(context.Background(), began.Add(checkTimeout))
+	// After any stop but that at a halt, the journal makes up for lost blocks. Only a node can say which it is.
+	haltFile, timeout, grace := os.Getenv(node.HaltFileVariable), checkTimeout, supervise.DefaultGrace
+	if _, err := os.Stat(haltFile); err == nil {
+		reprieve := node.ReprieveFile(haltFile, options.Name)
+		if err := os.WriteFile(reprieve, nil, 0o600); err != nil {
+			return err
+		}
+		defer os.Remove(reprieve)
+		timeout = supervise.Reprieve
+	} else if haltFile != "" || adapter.StoppedCleanly() {
+		return nil
+	}
+	if !adapter.StoppedCleanly() {
+		grace = supervise.NoGrace // That run has nothing to save, and would not stop any better.
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), began.Add(timeout))
 	defer cancel()
-	// That run is given no block, so it has nothing to save, and a save that failed could spoil what has just been checked.
-	return adapter.CheckSaved(ctx, func(ctx context.Context, dir string) error {
-		return runABCI(ctx, options, command, dir, supervise.NoGrace)
-	})
+	return adapter.CheckSaved(ctx, func(ctx context.Context, dir string) error { return runABCI(ctx, options, command, dir, grace) })
 }
 
 // serveABCI returns the fault that ended the adapter, or that befell its stop when ctx ended.

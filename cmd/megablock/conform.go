@@ -51,7 +51,7 @@ along different paths, kills them, and compares what must be equal. Calls and th
 			if err != nil {
 				return err
 			}
-			subject, err := f.subject(config.Home(dir), command)
+			subject, err := f.subject(cmd.Context(), config.Home(dir), command)
 			if err != nil {
 				return errors.Join(err, os.RemoveAll(dir))
 			}
@@ -87,7 +87,7 @@ func (v findingView) writeText(w io.Writer) {
 }
 
 // subject writes a genesis into home, and reads the samples.
-func (f conformFlags) subject(home config.Home, command []string) (subject conform.Subject, err error) {
+func (f conformFlags) subject(ctx context.Context, home config.Home, command []string) (subject conform.Subject, err error) {
 	app := genesis.Application{Name: f.name, SinglesOnly: f.singlesOnly}
 	if f.configFile != "" {
 		if app.Config, err = usertext.ReadFile(f.configFile); err != nil {
@@ -106,8 +106,15 @@ func (f conformFlags) subject(home config.Home, command []string) (subject confo
 	if err != nil {
 		return subject, err
 	}
+	if command[0], err = findProgram(command[0]); err != nil {
+		return subject, err
+	}
+	subject.Start = func(ctx context.Context, name string) (protocol.Application, func(), error) {
+		return startCopy(ctx, home, config.Home(filepath.Join(string(home), name)), f.name, command)
+	}
+	spelling := withCalls(network.Genesis, f.name, func() bool { return describesItself(ctx, subject) })
 	read := func(text string) []byte {
-		words, wordsErr := wordsFor(network.Genesis, []string{f.name, text}, os.Stdin)
+		words, wordsErr := wordsFor(spelling, []string{f.name, text}, os.Stdin)
 		leg, legErr := known.readLeg(words)
 		err = errors.Join(err, wordsErr, legErr)
 		return leg.Call
@@ -124,14 +131,21 @@ func (f conformFlags) subject(home config.Home, command []string) (subject confo
 	if subject.Purse, err = readPurse(f.coins); err != nil {
 		return subject, err
 	}
-	if command[0], err = findProgram(command[0]); err != nil {
-		return subject, err
-	}
 	subject.Time, subject.Sender = network.Genesis.Time.UnixMilli(), format.AddressOf(keys[fundedNames[0]])
-	subject.Start = func(ctx context.Context, name string) (protocol.Application, func(), error) {
-		return startCopy(ctx, home, config.Home(filepath.Join(string(home), name)), f.name, command)
-	}
 	return subject, nil
+}
+
+// describesItself reports whether a program has a schema. If it does not start, the checks will say why.
+func describesItself(ctx context.Context, subject conform.Subject) bool {
+	ctx, cancel := context.WithTimeout(ctx, conform.CheckTimeout)
+	defer cancel()
+	app, kill, err := subject.Start(ctx, "schema")
+	if err != nil {
+		return false
+	}
+	defer kill()
+	info, err := app.Info(ctx)
+	return err == nil && info.Schema != format.Hash{}
 }
 
 // readPurse reads coins such as "100 USD".

@@ -227,6 +227,11 @@ func devApplications(f devFlags) (added []genesis.Application, commands map[stri
 		if added[i].Config, err = usertext.ReadFile(file); err != nil {
 			return nil, nil, err
 		}
+		if added[i].SinglesOnly {
+			if err := checkConfig(added[i], true); err != nil {
+				return nil, nil, err
+			}
+		}
 	}
 	return added, commands, nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -36,6 +37,8 @@ func (c *cli) genesisCommand() *cobra.Command {
 		out   string
 		added []string
 		rate  uint64
+
+		notABCI []string
 	)
 	cmd := &cobra.Command{
 		Use:   "genesis VALIDATOR.json...",
@@ -52,6 +55,14 @@ func (c *cli) genesisCommand() *cobra.Command {
 			g, err := assemble(spec, entries, added)
 			if err != nil {
 				return err
+			}
+			for _, section := range g.Applications[len(g.Applications)-len(added):] {
+				if err := checkConfig(section, false); err != nil {
+					return err
+				}
+				if err := checkConfig(section, section.SinglesOnly && !slices.Contains(notABCI, section.Name)); err != nil {
+					return fmt.Errorf("%w. If it is no ABCI application, give --not-abci %s", err, section.Name)
+				}
 			}
 			if cmd.Flags().Changed("public-rate") {
 				g.Prices.PublicRate = min(rate, format.MaxRate)
@@ -77,6 +88,7 @@ func (c *cli) genesisCommand() *cobra.Command {
 		return spec.Time.UnmarshalText([]byte(text))
 	})
 	flags.StringArrayVar(&added, "application", nil, "add an application of your own: its `NAME`, or a FILE.json with its section of the genesis")
+	flags.StringArrayVar(&notABCI, "not-abci", nil, "the `NAME` of a singles_only application whose config is not for 'megablock abci'")
 	flags.Uint64Var(&rate, "public-rate", 0, "the `credit` a height that those other senders share in each application (default 5,000 a second)")
 	money.register(cmd)
 	_ = cmd.MarkFlagRequired("network")

@@ -84,6 +84,11 @@ func risks(old, next *genesis.Charter, roster genesis.Roster, all networkStatus)
 		}
 	}
 	for part, t := range next.Applications {
+		if part >= len(old.Applications) {
+			if err := checkConfig(genesis.Application{Name: t.Name, Config: t.Config}, t.SinglesOnly); err != nil {
+				risks = append(risks, fmt.Sprintf("%v (if another program than megablock reads that config, give --force)", err))
+			}
+		}
 		// One that cannot undo work has one program at a time, which is replaced only afterwards.
 		if part < len(old.Applications) && t.Rules != old.Applications[part].Rules && !t.SinglesOnly {
 			needQuorum(fmt.Sprintf("is known to have a program of %s with rules %d", t.Name, t.Rules), func(slot int) bool {

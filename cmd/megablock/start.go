@@ -69,8 +69,7 @@ that it outlives the node. On a machine without a home, pass the flags that 'meg
 					name, strings.Join(apps.Names(), ", "))
 			}
 			if len(flags) == 0 && os.Getenv("MEGABLOCK_LISTEN") == "" {
-				var err error
-				if flags, err = flagsFromHome(c.home, name); err != nil {
+				if err := configureFromHome(c.home, name); err != nil {
 					return err
 				}
 			}
@@ -83,26 +82,13 @@ that it outlives the node. On a machine without a home, pass the flags that 'meg
 	}
 }
 
-// flagsFromHome configures an application that the operator runs beside its node.
-func flagsFromHome(home config.Home, name string) ([]string, error) {
-	settings, err := node.LoadConfig(home)
-	if err != nil {
-		return nil, err
+// configureFromHome gives an application that the operator runs beside its node the environment that the node would.
+func configureFromHome(home config.Home, name string) error {
+	variables, err := node.VariablesBeside(home, name)
+	for variable, value := range variables {
+		err = errors.Join(err, os.Setenv(variable, value))
 	}
-	if err := node.CheckArchive(home, settings); err != nil {
-		return nil, err
-	}
-	socket, ok := strings.CutPrefix(settings.Applications[name].Address, "unix:")
-	if !ok {
-		return nil, fmt.Errorf("to run %s beside its node, set address = 'unix:PATH' under [applications.%[1]s] in %s", name, home.ConfigFile())
-	}
-	return []string{
-		"--genesis", home.GenesisFile(),
-		"--dir", home.Data(settings).Application(name),
-		"--listen", "unix:" + home.Path(socket),
-		fmt.Sprint("--archive=", settings.History.Archive),
-		fmt.Sprint("--rules-from=", settings.RulesFrom),
-	}, nil
+	return err
 }
 
 type comparisonView struct{ replica.Comparison }

@@ -13,7 +13,6 @@ import (
 
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/supervise"
 )
@@ -78,31 +77,25 @@ func TestAnApplicationThatIsStartedToShowWhatItHasSavedDoesNotSaveAgain(t *testi
 
 // The application marks its files as open until it stops in good order, which it does with status 1.
 func TestTheCheckOfWhatAnApplicationHasSavedLeavesItsFilesAsItLeftThem(t *testing.T) {
-	bug := knownbug.Expect(t, "the check at a stop kills an ABCI application that has opened its files again")
-	mark := filepath.Join(t.TempDir(), "open")
-	_, exit := haltBeside(t, slices.Insert(abciProgram{PersistEvery: 1}.command(t), 3, "sh", "-c", `trap : TERM; touch "$0"; "$@"; rm "$0"; exit 1`, mark))
-	if _, err := os.Stat(mark); err == nil {
-		bug.Errorf("its files are marked as open, and the node ends with: %.60s", exit)
+	v, exit := haltBeside(t, slices.Insert(abciProgram{PersistEvery: 1}.command(t), 3, "sh", "-c", `trap : TERM; touch "$0"; "$@"; rm "$0"; exit 1`, "$ABCI_DATA/open"))
+	WantText(t, exit, "exit status 0")
+	if _, err := os.Stat(filepath.Join(v.KVDir(), "state/open")); err == nil {
+		t.Error("its files are marked as open")
 	}
 }
 
 func TestANodeFailsAtItsHaltHeightIfAnApplicationDoesNotTryToSave(t *testing.T) {
-	bug := knownbug.Expect(t, "a halt passes although an ABCI application has obeyed SIGTERM without saving")
-	if _, exit := haltBeside(t, abciProgram{PersistEvery: 1000}.command(t)); strings.Contains(exit, "exit status 0") {
-		bug.Errorf("the node exits with status 0, and the application has saved no block")
-	}
+	v, exit := haltBeside(t, abciProgram{PersistEvery: 1000}.command(t))
+	WantText(t, exit, "exit status 1")
+	WantText(t, ReadFile(t, v.Home.Path("logs/kv.log")), "it comes back at block 0")
 }
 
 func TestAHaltPassesIfAnApplicationHasSavedAndItsProgramWasReplaced(t *testing.T) {
-	bug := knownbug.Expect(t, "a node exits with 1 at its halt height although its ABCI application has saved every block")
 	// A new time on its file is how the adapter tells that a program was replaced.
 	program := filepath.Join(t.TempDir(), "program")
 	Check(t, os.WriteFile(program, []byte("#!/bin/sh\ntouch \"$0\"; trap : TERM; \"$@\"; exit 1\n"), 0o700))
-	v, exit := haltBeside(t, slices.Insert(abciProgram{PersistEvery: 1}.command(t), 3, program))
-	if !strings.Contains(exit, "exit status 0") {
-		WantText(t, ReadFile(t, v.Home.Path("logs/kv.log")), "replaced")
-		bug.Errorf("the node ends with: %s", exit)
-	}
+	_, exit := haltBeside(t, slices.Insert(abciProgram{PersistEvery: 1}.command(t), 3, program))
+	WantText(t, exit, "exit status 0")
 }
 
 // The application may have lost the work that was ordered and not settled, which only its earlier program can run.

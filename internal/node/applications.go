@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/supervise"
@@ -69,7 +70,11 @@ func (s *settings) link(name string, options Options) (protocol.Endpoint, *super
 		return protocol.Endpoint{}, nil, err
 	}
 	if c := s.book.Newest(); c.Applications[c.Part(name)].SinglesOnly {
-		process.Grace = adapterGrace
+		process.Grace, process.ReprieveFile = adapterGrace, ReprieveFile(haltFile(s.home), name)
+		if err := errors.Join(os.RemoveAll(haltFile(s.home)), os.RemoveAll(process.ReprieveFile)); err != nil {
+			return protocol.Endpoint{}, nil, err
+		}
+		process.Env = append(process.Env, HaltFileVariable+"="+haltFile(s.home))
 	}
 	if from := s.config.RulesFrom; from != 0 {
 		process.Env = append(process.Env, fmt.Sprint(BuiltInRulesVariable, "=", from))
@@ -83,8 +88,62 @@ func (s *settings) genesisFileOf(name string) (string, error) {
 	if int(part) < len(s.genesis.Founding().Applications) {
 		return s.home.GenesisFile(), nil
 	}
-	path := s.home.Path("genesis." + name + ".json")
+	path := addedGenesisFile(s.home, name)
 	return path, s.book.Network().UpTo(int(part) + 1).Save(path)
+}
+
+func addedGenesisFile(home config.Home, name string) string {
+	return home.Path("genesis." + name + ".json")
+}
+
+// variablesOf returns the environment by which a node configures an application.
+func variablesOf(home config.Home, c config.Config, genesisFile, name, socket string) map[string]string {
+	reads := c.History.Reads.Duration
+	if age := c.History.Retention.Age; age > 0 { // A read needs its height's certificate.
+		reads = min(reads, age)
+	}
+	variables := map[string]string{
+		"MEGABLOCK_APPLICATION": name,
+		"MEGABLOCK_LISTEN":      "unix:" + socket,
+		"MEGABLOCK_DATA":        home.Data(c).Application(name),
+		"MEGABLOCK_GENESIS":     genesisFile,
+		"MEGABLOCK_ARCHIVE":     strconv.FormatBool(c.History.Archive),
+		"MEGABLOCK_READS":       reads.String(),
+		"GOMAXPROCS":            strconv.Itoa(applicationProcs),
+	}
+	if c.StateMemory > 0 {
+		variables["MEGABLOCK_MEMORY"] = strconv.FormatUint(uint64(c.StateMemory), 10)
+	}
+	return variables
+}
+
+// VariablesBeside returns that environment for a built-in application which the operator runs beside its node.
+func VariablesBeside(home config.Home, name string) (map[string]string, error) {
+	c, err := LoadConfig(home)
+	if err != nil {
+		return nil, err
+	}
+	if err := CheckArchive(home, c); err != nil {
+		return nil, err
+	}
+	socket, ok := strings.CutPrefix(c.Applications[name].Address, "unix:")
+	if !ok {
+		return nil, fmt.Errorf("to run %s beside its node, set address = 'unix:PATH' under [applications.%[1]s] in %s", name, home.ConfigFile())
+	}
+	genesisFile := home.GenesisFile()
+	g, err := genesis.Load(genesisFile)
+	if err != nil {
+		return nil, err
+	}
+	if _, founding := g.Part(name); !founding {
+		genesisFile = addedGenesisFile(home, name)
+		if _, err := os.Stat(genesisFile); err != nil {
+			return nil, fmt.Errorf("%w: the node writes that once the council has added %s", err, name)
+		}
+	}
+	variables := variablesOf(home, c, genesisFile, name, home.Path(socket))
+	variables[BuiltInRulesVariable] = fmt.Sprint(c.RulesFrom)
+	return variables, nil
 }
 
 // Command returns the process by which a node runs an application's command, and
@@ -94,23 +153,7 @@ func Command(home config.Home, c config.Config, genesisFile, name string, comman
 	if err != nil {
 		return protocol.Endpoint{}, nil, err
 	}
-	dir := home.Data(c).Application(name)
-	reads := c.History.Reads.Duration
-	if age := c.History.Retention.Age; age > 0 { // A read needs its height's certificate.
-		reads = min(reads, age)
-	}
-	variables := map[string]string{
-		"MEGABLOCK_APPLICATION": name,
-		"MEGABLOCK_LISTEN":      "unix:" + socket,
-		"MEGABLOCK_DATA":        dir,
-		"MEGABLOCK_GENESIS":     genesisFile,
-		"MEGABLOCK_ARCHIVE":     strconv.FormatBool(c.History.Archive),
-		"MEGABLOCK_READS":       reads.String(),
-		"GOMAXPROCS":            strconv.Itoa(applicationProcs),
-	}
-	if c.StateMemory > 0 {
-		variables["MEGABLOCK_MEMORY"] = strconv.FormatUint(uint64(c.StateMemory), 10)
-	}
+	variables := variablesOf(home, c, genesisFile, name, socket)
 	p := &supervise.Process{
 		Name:    name,
 		Command: command,
@@ -121,7 +164,7 @@ func Command(home config.Home, c config.Config, genesisFile, name string, comman
 	if err := p.Define(variables, "ABCI_ADDRESS", "ABCI_DATA"); err != nil {
 		return protocol.Endpoint{}, nil, fmt.Errorf("the command of %s: %w", name, err)
 	}
-	return protocol.Endpoint{Address: variables["MEGABLOCK_LISTEN"]}, p, os.MkdirAll(dir, 0o700)
+	return protocol.Endpoint{Address: variables["MEGABLOCK_LISTEN"]}, p, os.MkdirAll(home.Data(c).Application(name), 0o700)
 }
 
 // startApplications starts the applications that the node supervises, and dials
@@ -172,17 +215,6 @@ func (n *node) startApplication(part format.Part, name string) (*protocol.Client
 	client.Terms = &protocol.Terms{Book: n.book, Part: part}
 	n.children.keep(name, process, strings.TrimPrefix(endpoint.Address, "unix:"))
 	return client, nil
-}
-
-// unsynced says, once the applications have stopped, why a singles_only one may not have synced.
-func (n *node) unsynced() (err error) {
-	for _, app := range n.book.Network().Applications {
-		if c := n.children.ended[app.Name]; app.SinglesOnly && c != nil && c.err != nil {
-			err = errors.Join(err, fmt.Errorf("%w, so it may not have saved, or its files may not be synced: see %s. "+
-				"Do not upgrade until the node has been started and has stopped without this error", c.err, c.process.Log))
-		}
-	}
-	return err
 }
 
 // WithApplication calls use with one application of a stopped node, which it

@@ -16,6 +16,7 @@ import (
 // reopenings, since one with a large state takes long to start.
 type children struct {
 	*supervise.Supervisor
+	halting
 	metrics *prometheus.Registry
 	kept    map[string]*child // those that are to run
 	ended   map[string]*child // those that the last stop ended
@@ -37,8 +38,12 @@ func newChildren(log *slog.Logger) *children {
 // keep sees that an application runs as the given process, which listens on a socket, or with nil as none.
 func (cs *children) keep(name string, process *supervise.Process, socket string) {
 	if c := cs.kept[name]; c != nil {
-		if reflect.DeepEqual(&c.process, process) {
-			return
+		select {
+		case <-c.stopped: // for a halt that a reopening has cut short
+		default:
+			if reflect.DeepEqual(&c.process, process) {
+				return
+			}
 		}
 		c.stop()
 		<-c.stopped

@@ -3,11 +3,15 @@ package node
 import (
 	"context"
 	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/app/abci"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/consensus/engine"
 )
@@ -37,12 +41,18 @@ func (c vettedChain) MayVote(found, newest format.Height, polka bool) bool {
 	return (newest > 0 || c.passed.Load()) && c.Chain.MayVote(found, newest, polka)
 }
 
-// vetGenesis keeps a validator from founding a chain whose supply would be wrong. It still joins one that has been founded so.
+// vetGenesis keeps a validator from founding a chain whose supply, or ABCI config, would be wrong. It still joins one that has been founded so.
 func (n *node) vetGenesis(chain engine.Chain) engine.Chain {
 	if !n.isValidator() || n.consensus.Newest() > 0 {
 		return chain
 	}
 	vetted := vettedChain{chain, new(atomic.Bool)}
+	for _, section := range n.genesis.Applications {
+		if err := abci.CheckConfig(section); err != nil && runsAdapter(n.config.Applications[section.Name].Command) {
+			n.log.Error("this validator will not vote for the first height, since an application could never start: make a new genesis", "error", err)
+			return vetted
+		}
+	}
 	go func() {
 		// Whoever needs the file reports any failure to read it, and may be on another machine.
 		if err := n.genesis.CheckAccounts(); errors.Is(err, genesis.ErrListedTwice) {
@@ -52,4 +62,10 @@ func (n *node) vetGenesis(chain engine.Chain) engine.Chain {
 		vetted.passed.Store(true)
 	}()
 	return vetted
+}
+
+// runsAdapter reports whether a command has 'megablock abci' in it.
+func runsAdapter(command []string) bool {
+	i := slices.Index(command, "abci")
+	return i > 0 && strings.HasPrefix(filepath.Base(command[i-1]), "megablock")
 }

@@ -1,6 +1,8 @@
 package abci
 
 import (
+	"bufio"
+	"bytes"
 	"fmt"
 
 	"github.com/cometbft/cometbft/abci/types"
@@ -11,7 +13,7 @@ import (
 )
 
 // How much more than its own size a reply's lists may weigh. The results of a block
-// are honestly dense: this is room for four million events and attributes.
+// are honestly dense: one that passed can have two bytes.
 const (
 	slackBytes        = 64 << 20
 	resultsSlackBytes = 512 << 20
@@ -23,15 +25,24 @@ type message interface {
 	Unmarshal([]byte) error
 }
 
-// A replyCodec is ABCI's encoding, for both transports. It weighs a reply before it decodes it.
+// A replyCodec is ABCI's encoding for gRPC.
 type replyCodec struct{}
 
 func (replyCodec) Name() string { return "proto" }
 
 func (replyCodec) Marshal(v any) ([]byte, error) { return v.(message).Marshal() }
 
-func (replyCodec) Unmarshal(b []byte, v any) error {
-	m := v.(message)
+func (replyCodec) Unmarshal(b []byte, v any) (err error) {
+	if _, ok := v.(*types.ResponseFinalizeBlock); ok {
+		if b, err = blockResults.read(&fieldReader{in: bufio.NewReader(bytes.NewReader(b))}, uint64(len(b))); err != nil {
+			return err
+		}
+	}
+	return decodeReply(b, v.(message))
+}
+
+// decodeReply weighs a reply before it decodes it.
+func decodeReply(b []byte, m message) error {
 	schema, err := gogoproto.HybridResolver.FindDescriptorByName(protoreflect.FullName(gogoproto.MessageName(m)))
 	if err != nil {
 		return err

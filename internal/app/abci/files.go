@@ -119,14 +119,14 @@ func hasLinkOut(dir string) bool {
 	return slices.ContainsFunc(files, func(f file) bool { return f.linked })
 }
 
-// mountIn returns a mount point that is a directory or lies below it, or "".
-func mountIn(dir string) (string, error) {
+// mountsIn returns the mount points that are a directory or lie below it.
+func mountsIn(dir string) (points []string, _ error) {
 	parent, err := filepath.Abs(filepath.Dir(dir))
 	if err == nil {
 		parent, err = filepath.EvalSymlinks(parent)
 	}
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	// Device numbers would not show a bind mount. Only Linux has this table.
 	table, _ := os.ReadFile("/proc/self/mountinfo")
@@ -135,20 +135,20 @@ func mountIn(dir string) (string, error) {
 	for line := range strings.Lines(string(table)) {
 		if fields := strings.Split(line, " "); len(fields) > 4 {
 			point := unescape.Replace(fields[4])
-			if _, below := top.nameOf(point); below {
-				return point, nil
+			if _, below := top.nameOf(point); below && !slices.Contains(points, point) {
+				points = append(points, point)
 			}
 		}
 	}
-	return "", nil
+	return points, nil
 }
 
 // checkMovable fails with EBUSY if a directory is a mount point or has one below it. The kernel would move the
 // second kind, and after a reboot the mounted files would be back at the old path, there to pass for debris.
 func checkMovable(dir string) error {
-	point, err := mountIn(dir)
-	if point != "" {
-		return fmt.Errorf("%s is a mount point, so the state cannot be moved aside (%w): mount %s instead", point, syscall.EBUSY, filepath.Dir(dir))
+	points, err := mountsIn(dir)
+	if len(points) > 0 {
+		return fmt.Errorf("%s is a mount point, so the state cannot be moved aside (%w): mount %s instead", points[0], syscall.EBUSY, filepath.Dir(dir))
 	}
 	return err
 }
@@ -156,9 +156,9 @@ func checkMovable(dir string) error {
 // checkRemovable fails if a directory is a mount point or has one below it. The adapter
 // has built nothing on a mount, and [os.RemoveAll] would empty one before it failed.
 func checkRemovable(dir string) error {
-	point, err := mountIn(dir)
-	if point != "" {
-		return fmt.Errorf("%s is to be deleted, but %s is a mount point: unmount it, and start again", dir, point)
+	points, err := mountsIn(dir)
+	if len(points) > 0 {
+		return fmt.Errorf("%s is to be deleted, but %s is a mount point: unmount it, and start again", dir, points[0])
 	}
 	return err
 }

@@ -39,8 +39,8 @@ func (a *Adapter) markArchive() error {
 // pastDir returns the highest such directory if it has no state yet, and otherwise the next. So one that
 // awaits its state is found after a kill, even if the operator has moved the others away.
 func (a *Adapter) pastDir() string {
-	name := func(n int) string { return filepath.Join(a.config.Dir, fmt.Sprint("past.", n)) }
-	entries, _ := os.ReadDir(a.config.Dir)
+	name := func(n int) string { return filepath.Join(a.config.statesDir(), fmt.Sprint("past.", n)) }
+	entries, _ := os.ReadDir(a.config.statesDir())
 	highest := 1
 	for _, entry := range entries {
 		digits, isPast := strings.CutPrefix(entry.Name(), "past.")
@@ -92,5 +92,5 @@ func (a *Adapter) retire(state string) error {
 		return err
 	}
 	a.config.Logger.Warn("the application's past before its snapshot is kept, but not served. Back it up, and see 'An archive's past' in docs/use/abci.md", "dir", dir)
-	return errors.Join(durable.SyncDir(vfs.Default, dir), durable.SyncDir(vfs.Default, a.config.Dir))
+	return errors.Join(durable.SyncDir(vfs.Default, dir), durable.SyncDir(vfs.Default, a.config.statesDir()))
 }

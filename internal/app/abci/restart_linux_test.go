@@ -151,24 +151,19 @@ func TestAStateAndACopyFromAnImageOutliveARestart(t *testing.T) {
 // The first start builds a state too. It leaves nothing that would hinder the next.
 func TestTheFirstStartTakesADirectoryThatCannotBeMoved(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		mount   func(t *testing.T, dir string)
-		refusal error
-	}{
-		"is a mount point":    {func(t *testing.T, dir string) { mountDisk(t, filepath.Join(dir, "state")) }, syscall.EBUSY},
-		"comes from an image": {mountImage, syscall.EXDEV},
+	for name, mount := range map[string]func(t *testing.T, dir string){
+		"is a mount point":    func(t *testing.T, dir string) { mountDisk(t, filepath.Join(dir, "state")) },
+		"comes from an image": mountImage,
+		"is a newly formatted disk": func(t *testing.T, dir string) {
+			mountDisk(t, filepath.Join(dir, "state"))
+			check(t, os.Mkdir(filepath.Join(dir, "state/lost+found"), 0o700))
+		},
 	} {
 		p, dir := savingEvery(1), shortDir(t)
 		check(t, os.Mkdir(filepath.Join(dir, "state"), 0o700))
 		t.Run(name, func(t *testing.T) {
-			bug := knownbug.Expect(t, "the first start fails if an ABCI application's directory "+name)
-			c.mount(t, dir)
-			if a, err := Open(t.Context(), p.config(dir)); errors.Is(err, c.refusal) {
-				bug.Errorf("%v", c.refusal)
-			} else {
-				check(t, err)
-				check(t, a.Close())
-			}
+			mount(t, dir)
+			check(t, p.start(t, dir).close())
 		})
 		p.start(t, dir).advance(1)
 	}
@@ -186,17 +181,20 @@ func TestAStateAtAMountPointCanBeBuiltAnew(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			bug := knownbug.Expect(t, name+" fails if an ABCI application's directory is a mount point")
 			p, dir := snapshotting(1), shortDir(t)
 			check(t, p.start(t, dir).close())
 			mountDisk(t, filepath.Join(dir, "state"))
 			source, r := p.start(t, shortDir(t)), p.start(t, dir)
 			source.advance(5)
 			r.advance(1)
-			if err := build(r, source); errors.Is(err, syscall.EBUSY) {
-				bug.Errorf("%v", syscall.EBUSY)
-			} else {
-				check(t, err)
+			for range 2 {
+				check(t, build(r, source))
+				want := r.info()
+				check(t, r.close())
+				if r = p.start(t, dir); r.info().Root != want.Root {
+					t.Errorf("it comes back with the root %s, not %s", r.info().Root, want.Root)
+				}
+				source.advance(10)
 			}
 		})
 	}

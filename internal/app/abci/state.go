@@ -21,7 +21,7 @@ import (
 // that is being built, the old one lies beside it under another name.
 
 // StateDir is where the application keeps its state.
-func (c Config) StateDir() string { return filepath.Join(c.Dir, "state") }
+func (c Config) StateDir() string { return filepath.Join(c.statesDir(), "state") }
 
 func (a *Adapter) stateDir() string { return a.config.StateDir() }
 
@@ -38,6 +38,7 @@ func (a *Adapter) unrecordedDir() string { return a.stateDir() + ".unrecorded" }
 // hasFiles reports whether a directory holds anything, or may.
 func hasFiles(dir string) bool {
 	files, err := os.ReadDir(dir)
+	files = slices.DeleteFunc(files, func(f fs.DirEntry) bool { return f.Name() == lostAndFound })
 	return len(files) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
 }
 
@@ -50,7 +51,7 @@ func (a *Adapter) rename(from, to string) error {
 	if err := os.Rename(from, to); err != nil {
 		return err
 	}
-	return durable.SyncDir(vfs.Default, a.config.Dir)
+	return durable.SyncDir(vfs.Default, filepath.Dir(to))
 }
 
 func (a *Adapter) remove(dir string) error {
@@ -63,7 +64,7 @@ func (a *Adapter) remove(dir string) error {
 	if err := os.RemoveAll(dir); err != nil {
 		return err
 	}
-	return durable.SyncDir(vfs.Default, a.config.Dir)
+	return durable.SyncDir(vfs.Default, filepath.Dir(dir))
 }
 
 // discard deletes an old state. That may take long, so it first gives up the name by which a start would undo the change.
@@ -98,6 +99,13 @@ func (a *Adapter) resume() error {
 	rules, rulesErr := a.journal.number(lastRules)
 	if err := errors.Join(err, savedErr, rulesErr); err != nil {
 		return a.unusable(err)
+	}
+	if lost, err := a.hasLostState(settled.number); err != nil {
+		return a.unusable(err)
+	} else if lost {
+		if atGenesis, err := a.replaceLostState(settled.number); atGenesis || err != nil {
+			return err
+		}
 	}
 	// New rules cannot run the earlier blocks again, so a replay after an upgrade needs the state as it is now.
 	if (spans.last().last < a.config.RulesFrom || uint64(rules) < a.config.Rules) && !slices.Contains(a.copies, settled.number) {
@@ -155,7 +163,7 @@ func (a *Adapter) tidy() error {
 			}
 		}
 	}
-	return errors.Join(a.remove(a.unrecordedDir()), a.remove(a.supersededDir()), a.putBack(), a.findCopies())
+	return errors.Join(a.undoNesting(), a.remove(a.unrecordedDir()), a.remove(a.supersededDir()), a.putBack(), a.findCopies())
 }
 
 // giveBack checks the block that the application has come back with, and runs again those up to last
@@ -174,14 +182,20 @@ func (a *Adapter) giveBack(info *types.ResponseInfo, last int64) (start int64, _
 	if number != 0 {
 		return number, a.runAgain(number, last)
 	}
-	s, err := a.journal.kept()
+	s, err := a.journalStart(last)
 	if err != nil {
 		return 0, err
 	}
+	return int64(s.Height), a.rebuild(s, a.journal.keptChunk, last)
+}
+
+// journalStart returns the snapshot from which the journal would bring an application without state to a block.
+func (a *Adapter) journalStart(last int64) (*types.Snapshot, error) {
+	s, err := a.journal.kept()
 	if s == nil || s.Height > uint64(last) { // The second is left by an import that was cut short.
 		s = genesisSnapshot()
 	}
-	return int64(s.Height), a.rebuild(s, a.journal.keptChunk, last)
+	return s, err
 }
 
 // rebuild brings an application without state to a block of the journal, from a snapshot whose chunks are there too.
@@ -233,6 +247,9 @@ func (a *Adapter) setAside() error {
 // buildAnew sets the state aside, and has build make another. The application starts from the copy of the block
 // start, or without state if that is 0. If anything fails, the old state is back in its place and the application is stopped.
 func (a *Adapter) buildAnew(start int64, build func() error) (err error) {
+	if err := a.makeMovable(); err != nil {
+		return err
+	}
 	if err := a.setAside(); err != nil {
 		return err
 	}

@@ -59,6 +59,9 @@ func checkRules(t *trial) {
 	a := t.start("a")
 	if info := a.began; !info.Bundles && (info.OldestRules > 0 || info.RulesFrom > 1) {
 		request := t.request(info.Version, 1, t.items())
+		if info.RulesFrom > 1 {
+			request.Height = 0 // see [shifted]
+		}
 		request.Rules = max(info.OldestRules, 1) - 1
 		_, err := a.app.Execute(t.ctx, request)
 		t.failsWith(err, protocol.ErrEarlierRules, "without bundles, an Execute under rules that it has dropped")

@@ -18,8 +18,8 @@ import (
 	"tidewater.example/megablock/internal/app/protocol"
 )
 
-// checkTimeout turns a hang into a failure. It includes loading a genesis.
-const checkTimeout = 2 * time.Minute
+// CheckTimeout turns a hang into a failure. It includes loading a genesis.
+const CheckTimeout = 2 * time.Minute
 
 // A Subject is an implementation, with enough to make it do something.
 type Subject struct {
@@ -80,7 +80,7 @@ type trial struct {
 }
 
 func (c check) run(ctx context.Context, subject Subject) (finding Finding) {
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	ctx, cancel := context.WithTimeout(ctx, CheckTimeout)
 	defer cancel()
 	t := &trial{Subject: subject, ctx: ctx, name: c.name}
 	defer func() {
@@ -131,6 +131,7 @@ func (t *trial) start(name string) *instance {
 	t.succeeds(err, "start")
 	t.kills = append(t.kills, kill)
 	i := &instance{trial: t, app: app, kill: kill}
+	i.shift()
 	i.began = i.info()
 	t.rules = i.began.NewestRules
 	described, err := app.Describe(t.ctx, t.rules)

@@ -8,7 +8,7 @@ import (
 )
 
 // maxDrains is how often a halt has its backlog tried. One that crashes the program would otherwise hold the node for good.
-// A next program with the same rules can run it, and one with other rules refuses it.
+// A next program with the same rules can run it, and one with other rules refuses it. So the halt fails: see [Replica.Undrained].
 const maxDrains = 5
 
 // drain has an application that cannot undo work run all that stays queued after the halt height.
@@ -41,7 +41,7 @@ func (r *Replica) drain(s *session) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	s.drained = true
+	s.drained, r.failedDrains = true, 0
 	r.changed.Fire()
 	return nil
 }
@@ -56,4 +56,11 @@ func (r *Replica) AwaitHalt(ctx context.Context, height format.Height) error {
 		return ctx.Err()
 	}
 	return nil
+}
+
+// Undrained reports whether [Replica.AwaitHalt] has given up on the backlog.
+func (r *Replica) Undrained() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.failedDrains >= maxDrains
 }

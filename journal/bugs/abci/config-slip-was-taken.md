@@ -1,0 +1,15 @@
+# A slip in an application's config was taken, and could never be corrected
+
+**How it showed.** `genesis` took `commited_reads`. The chain began, the adapter ended at each start, and no node was ever ready, even once the council had suspended the application.
+
+**Found by.** A model-run test of the documented procedures at 5083a1bd (outside-6).
+
+**Cause.** Only the application read its config, at its first start.
+
+**Fix.** `genesis`, `amend` and `dev` read a `singles_only` config with the adapter's own code, and refuse keys that are repeated or differ only in case. `amend` starts a built-in application in memory before it installs it. For a genesis that was edited by hand, a validator whose command has `megablock abci` does not vote for the first height. A suspended application that has never run does not count for readiness. One that has run still does, or machines that are replaced in turn would lose its state.
+
+**Cost.** Nothing marks an application as ABCI, so another `singles_only` one with a config needs `--not-abci` or `--force`.
+
+**Still open.** The command cannot run a stranger's program, and no motion corrects a config: `TestTheCouncilCanCorrectTheConfigOfAnApplicationThatHasNeverRun` is expected to fail.
+
+**Tests.** `TestASlipInAConfigIsRefusedWhereItIsGiven`, `TestAmendChecksTheConfigOfABuiltInApplication`, `TestAValidatorFoundsNoChainOnAConfigThatItsAdapterRefuses`, `TestANodeIsReadyWithoutASuspendedApplicationThatHasNeverRun`.

@@ -1,0 +1,13 @@
+# A block's events could keep an ABCI application down
+
+**How it showed.** A reply of over 256 MiB, or with four million events, ended the adapter on every validator, at every start.
+
+**Found by.** An earlier model-run test or reading. It was on the list of known bugs at 5083a1bd (K77).
+
+**Cause.** It decoded the whole reply, although it uses no event.
+
+**Fix.** Events and long logs are dropped as the reply is read. No result changes. gRPC delivers a reply whole, so there its bytes still count.
+
+**Still open.** A transaction that crashes the application keeps it down, since a crash must not decide a result: `TestAnApplicationGetsPastATransactionThatCrashesIt` is expected to fail.
+
+**Tests.** `TestEventsCannotMakeTheResultsOfABlockTooLarge`.
