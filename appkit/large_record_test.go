@@ -77,3 +77,27 @@ func TestReadsReachAsFarBackWithLargeRecords(t *testing.T) {
 		noError(0, host.Close())
 	}
 }
+
+func TestAnApplicationStaysWithinThreeTimesASmallSettingOfMemory(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	bug := knownbug.Expect(t, "an application takes over three times a small state_memory_mib")
+	app := App{Name: "tally", Run: func(leg *Leg) error {
+		memos.Set(leg, leg.Sender, strings.Repeat("x", 4000))
+		return nil
+	}}
+	options, before := tallyOptions(), liveBytes()
+	options.Dir, options.Memory = t.TempDir(), 1
+	host := noError(Open(app, options))
+	defer host.Close()
+	for height := range format.Height(3) {
+		items := make([]protocol.Item, 1500)
+		for i := range items {
+			items[i] = protocol.Item{Sender: Address{1, byte(height), byte(i), byte(i >> 8)}, Single: true, Legs: []protocol.Leg{{Call: format.EncodeCall("put")}}}
+		}
+		response := noError(host.Execute(t.Context(), protocol.ExecuteRequest{Parent: noError(host.Info(t.Context())).Version, Height: height + 1, Items: items}))
+		if took := liveBytes() - before; took > 3<<20 {
+			bug.Errorf("with a setting of 1 MiB, its heap alone has %d", took>>20)
+		}
+		noError(host.Commit(t.Context(), response.Version, height+1))
+	}
+}

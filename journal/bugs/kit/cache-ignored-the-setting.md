@@ -11,3 +11,6 @@
 **Cost.** With a small setting, a full height may read some pages twice.
 
 **Test.** `TestTheCacheOfPagesFollowsTheMemoryThatAStateMayTake` checks only the size of the cache, and not the process's memory.
+
+**Still open.** The cache was only a part of the cause. The same case now takes 222 MiB in one run, where 96 are allowed. The rest was not profiled. What waits to be committed or saved does not follow the setting either.
+`TestAnApplicationStaysWithinThreeTimesASmallSettingOfMemory` is expected to fail.
