@@ -89,8 +89,8 @@ func (c *cli) cometRPC(ctx context.Context, application string, f gatewayFlags) 
 	chainID := cmp.Or(settings.ChainID, application)
 	server := &http.Server{ReadTimeout: 10 * time.Second, Handler: cometrpc.Handler(ctx, cometrpc.Config{
 		Network: s, Application: application, Part: part, ChainID: chainID, Timeout: f.timeout,
-		Submit: func(ctx context.Context, call []byte, last format.Height) (*client.Receipt, error) {
-			return submitBy(ctx, s.Client, client.Transaction{Key: key, Legs: []format.Leg{{App: application, Call: call}}}, last)
+		Wrap: func(call []byte, last format.Height) (*format.Tx, error) {
+			return signUntil(s.Client, client.Transaction{Key: key, Legs: []format.Leg{{App: application, Call: call}}}, last)
 		},
 	})}
 	server.Handler = c.keepingFloor(s, server.Handler)
@@ -104,17 +104,11 @@ func (c *cli) cometRPC(ctx context.Context, application string, f gatewayFlags) 
 	return nil
 }
 
-// submitBy submits a transaction that no height after last can order, unless that is zero.
-func submitBy(ctx context.Context, c *client.Client, t client.Transaction, last format.Height) (*client.Receipt, error) {
-	if last == 0 {
-		return c.Submit(ctx, t)
-	}
+// signUntil signs a transaction that no height after last can order, unless that is zero.
+func signUntil(c *client.Client, t client.Transaction, last format.Height) (*format.Tx, error) {
 	tx, err := c.Sign(t)
-	if err == nil && tx.ID.Expiry() > last {
-		tx, err = format.Draft{Genesis: tx.Genesis(), Salt: rand.Uint64(), Expiry: last, Legs: t.Legs}.Sign(t.Key)
+	if err != nil || last == 0 || tx.ID.Expiry() <= last {
+		return tx, err
 	}
-	if err != nil {
-		return nil, err
-	}
-	return c.SubmitSigned(ctx, tx)
+	return format.Draft{Genesis: tx.Genesis(), Salt: rand.Uint64(), Expiry: last, Legs: t.Legs}.Sign(t.Key)
 }

@@ -14,8 +14,8 @@ var (
 	// reference matches $NAME, ${NAME} and $(NAME). Unlike os.Expand, it lets the rest of a shell's script stay as it is.
 	reference = regexp.MustCompile(`\$(\w+|\{\w+\}|\(\w+\))`)
 	// stray matches a variable that nothing will replace. It stands in a single word, which is no script,
-	// and begins that word's value or looks like one of ours.
-	stray = regexp.MustCompile(`^(\S*=)?\$[{(]?[A-Za-z_]\S*$|^\S*\$[{(]?(?i:ABCI|MEGABLOCK)\S*$`)
+	// and either begins a path in capitals or looks like one of ours.
+	stray = regexp.MustCompile(`^(\S*[=:])?\$[{(]?[A-Z_][A-Z\d_]*[})]?(/\S*)?$|^\S*\$[{(]?(?i:ABCI|MEGABLOCK)\S*$`)
 )
 
 func nameIn(reference string) string { return strings.Trim(reference, "${}()") }

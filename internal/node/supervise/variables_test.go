@@ -20,6 +20,7 @@ func TestAVariableIsReplacedInEverySpelling(t *testing.T) {
 		`exec "$0" ${HOME} $$ ${X:-y}`:  `exec "$0" ${HOME} $$ ${X:-y}`,
 		"$PROGRAM --home ${ABCI_DATA}/": "$PROGRAM --home /h$ome/$1/state/",
 		"/opt/$weird/pa$$word":          "/opt/$weird/pa$$word",
+		"HASH=$argon2id$v=19$m=65536":   "HASH=$argon2id$v=19$m=65536",
 		"$5":                            "$5",
 	} {
 		p := Process{Command: []string{word}, Dir: t.TempDir()}
@@ -31,7 +32,7 @@ func TestAVariableIsReplacedInEverySpelling(t *testing.T) {
 
 func TestAVariableThatNothingReplacesIsRefused(t *testing.T) {
 	for _, word := range []string{
-		"$ABCI_DIR", "$ABCI_DATA_DIR", "${abci_data}/db", "${ABCI_DATA:-/srv}", "${ABCI_DATA", "unix://$ABCI_ADRESS", "$HOME/kv", "--home=${STATE}", "./$MEGABLOCK_DIR",
+		"$ABCI_DIR", "$ABCI_DATA_DIR", "${abci_data}/db", "${ABCI_DATA:-/srv}", "${ABCI_DATA", "unix://$ABCI_ADRESS", "$HOME/kv", "file:$HOME/db", "--home=${STATE}", "./$MEGABLOCK_DIR",
 	} {
 		p := Process{Command: []string{"program", word}, Dir: t.TempDir()}
 		if err := p.Define(someVariables); err == nil || !strings.Contains(err.Error(), word) {

@@ -6,6 +6,8 @@
 
 **Cause.** The gateway forgot a transaction whose `Submit` had failed, though the error has the envelope's ID.
 
-**Fix.** The timeout ends only the caller's wait. The gateway looks the envelope up until it has a receipt or has certainly lapsed, and a repeated broadcast joins that wait. At most 1,024 are followed.
+**Fix.** The timeout ends only the caller's wait. The gateway sends the envelope again, and looks it up, until it has a receipt or has certainly lapsed, and a repeated broadcast joins that wait. At most 1,024 are followed.
 
-**Tests.** `TestALateResultIsLearned`, `TestALostEnvelopeHoldsUpItsAccountOnlyUntilItExpires`, `TestOnlySoManyTransactionsWait`.
+**The first fix only looked it up.** A model-run test of that fix (gate-2) showed that a transaction which no node had admitted then waited 29 s for its expiry, and that nobody heard why. The caller now also gets the last setback.
+
+**Tests.** `TestWhatNoNodeAdmittedIsSentAgain`, `TestALateResultIsLearned`, `TestALostEnvelopeHoldsUpItsAccountOnlyUntilItExpires`, `TestOnlySoManyTransactionsWait`.

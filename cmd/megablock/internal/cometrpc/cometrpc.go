@@ -41,6 +41,7 @@ const (
 type Network interface {
 	Roots(ctx context.Context, o client.ReadOptions) (*client.Certificate, error)
 	Query(ctx context.Context, q client.Query, o client.ReadOptions) (*client.Answer, error)
+	SubmitSigned(ctx context.Context, tx *format.Tx) (*client.Receipt, error)
 	Lookup(ctx context.Context, id format.ID, o client.ReadOptions) (*client.Fate, error)
 }
 
@@ -50,9 +51,8 @@ type Config struct {
 	Application string
 	Part        format.Part
 	ChainID     string
-	// Submit returns the receipt of a call to the application, and fails like [client.Client.Submit].
-	// Unless last is zero, no later height may order the call.
-	Submit func(ctx context.Context, call []byte, last format.Height) (*client.Receipt, error)
+	// Wrap signs an envelope for a call to the application. Unless last is zero, no later height may order it.
+	Wrap func(call []byte, last format.Height) (*format.Tx, error)
 	// Timeout bounds each caller's wait.
 	Timeout time.Duration
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	results "github.com/cometbft/cometbft/rpc/core/types"
 	"github.com/cometbft/cometbft/types"
@@ -26,8 +27,10 @@ var (
 
 // A delivery is a transaction on its way.
 type delivery struct {
+	tx   types.Tx
 	hash string
 	terms
+	setback atomic.Pointer[error] // why the last attempt brought no receipt
 
 	done chan struct{} // closed when the fields below are set
 	// result has no height if the transaction was refused, and so not sent.
@@ -49,8 +52,8 @@ func newOutbox() *outbox {
 
 // post returns a transaction's delivery. If that is new, it has send called once every earlier one of the same signers is done.
 // Bytes that have applied, or still may, are not sent again, or the rejection of their copy would pass for their fate.
-func (o *outbox) post(tx types.Tx, send func(types.Tx, terms) (*results.ResultTx, error)) (*delivery, error) {
-	d := &delivery{hash: string(tx.Hash()), terms: termsOf(tx), done: make(chan struct{})}
+func (o *outbox) post(tx types.Tx, send func(*delivery) (*results.ResultTx, error)) (*delivery, error) {
+	d := &delivery{tx: tx, hash: string(tx.Hash()), terms: termsOf(tx), done: make(chan struct{})}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if known, pending := o.findLocked(d.hash); pending || known != nil && known.result.TxResult.IsOK() {
@@ -73,7 +76,7 @@ func (o *outbox) post(tx types.Tx, send func(types.Tx, terms) (*results.ResultTx
 		for _, done := range earlier {
 			<-done
 		}
-		d.result, d.err = send(tx, d.terms)
+		d.result, d.err = send(d)
 		o.finish(d)
 	}()
 	return d, nil
@@ -115,5 +118,9 @@ func (o *outbox) result(hash []byte) (*results.ResultTx, error) {
 }
 
 func (d *delivery) unsettled() error {
-	return fmt.Errorf("%X has no receipt yet, and may still apply: look it up later, or broadcast the same bytes again", d.hash)
+	err := fmt.Errorf("%X has no receipt yet, and may still apply: look it up later, or broadcast the same bytes again", d.hash)
+	if setback := d.setback.Load(); setback != nil {
+		return fmt.Errorf("%w (%w)", err, *setback)
+	}
+	return err
 }

@@ -15,13 +15,14 @@ import (
 	"tidewater.example/megablock/internal/base/wait"
 )
 
-// lookupEvery paces the questions about an envelope whose receipt is late.
-const lookupEvery = time.Second
+// resendAfter paces the attempts to send a transaction.
+const resendAfter = time.Second
 
 var errUnknown = errors.New("unknown")
 
 // send returns once the fate of a transaction's envelope is known, however long its caller waits.
-func (g *gateway) send(tx types.Tx, t terms) (*results.ResultTx, error) {
+func (g *gateway) send(d *delivery) (*results.ResultTx, error) {
+	tx, t := d.tx, d.terms
 	result := &results.ResultTx{Hash: tx.Hash(), Tx: tx}
 	if refusal, err := g.check(tx, t); err != nil {
 		return nil, fmt.Errorf("the transaction was not sent: %w", err)
@@ -29,12 +30,7 @@ func (g *gateway) send(tx types.Tx, t terms) (*results.ResultTx, error) {
 		result.TxResult = refusal
 		return result, nil
 	}
-	ctx, cancel := context.WithTimeout(g.life, g.Timeout)
-	defer cancel()
-	receipt, err := g.Submit(ctx, tx, t.lastHeight)
-	if sent, ok := errors.AsType[*client.SubmitError](err); ok {
-		receipt, err = g.awaitFate(sent)
-	}
+	receipt, err := g.deliver(d)
 	if err != nil {
 		return nil, err
 	}
@@ -56,14 +52,12 @@ func (g *gateway) check(tx types.Tx, t terms) (refusal abcitypes.ExecTxResult, _
 	refuse := func(code uint32, why string) (abcitypes.ExecTxResult, error) {
 		return abcitypes.ExecTxResult{Code: code, Codespace: sdkCodespace, Log: why + ". It was not sent now, which says nothing of an earlier broadcast"}, nil
 	}
-	if t.lastHeight != 0 {
-		certificate, err := g.Network.Roots(ctx, client.ReadOptions{})
-		if err != nil {
-			return refusal, err
-		}
-		if height := certificate.Manifest.Height; height >= t.lastHeight {
-			return refuse(codeTimeoutHeight, fmt.Sprintf("block height: %d, timeout height: %d", height+1, t.lastHeight))
-		}
+	certificate, err := g.Network.Roots(ctx, client.ReadOptions{}) // The envelope needs a recent height too.
+	if err != nil {
+		return refusal, err
+	}
+	if height := certificate.Manifest.Height; t.lastHeight != 0 && height >= t.lastHeight {
+		return refuse(codeTimeoutHeight, fmt.Sprintf("block height: %d, timeout height: %d", height+1, t.lastHeight))
 	}
 	if t.isCosmos {
 		ctx, cancel := context.WithTimeout(ctx, g.Timeout/4)
@@ -75,24 +69,45 @@ func (g *gateway) check(tx types.Tx, t terms) (refusal abcitypes.ExecTxResult, _
 	return refusal, nil
 }
 
-// awaitFate follows an envelope until it has a receipt, or can never get one.
-func (g *gateway) awaitFate(sent *client.SubmitError) (*client.Receipt, error) {
-	for lapsed := errors.Is(sent, client.ErrLapsed); !lapsed; {
-		if !wait.Sleep(g.life, lookupEvery) {
-			return nil, sent
+// deliver sends a transaction in a new envelope whenever the last can no longer run, for as long as a caller would wait.
+func (g *gateway) deliver(d *delivery) (*client.Receipt, error) {
+	for began := time.Now(); ; {
+		envelope, err := g.Wrap(d.tx, d.lastHeight)
+		if err != nil {
+			return nil, err
 		}
-		ctx, cancel := context.WithTimeout(g.life, g.Timeout)
-		fate, err := g.Network.Lookup(ctx, sent.ID, client.ReadOptions{})
+		receipt, err := g.follow(d, envelope)
+		unrun := errors.Is(err, client.ErrLapsed) || err == nil && receipt.Outcome.Status != format.Applied && receipt.Outcome.Status != format.Rejected
+		if !unrun || envelope.ID.Expiry() == d.lastHeight || time.Since(began) >= g.Timeout || !wait.Sleep(g.life, resendAfter) {
+			return receipt, err
+		}
+	}
+}
+
+// follow sends an envelope again and again, until it has a receipt or can never get one.
+func (g *gateway) follow(d *delivery, envelope *format.Tx) (*client.Receipt, error) {
+	for {
+		ctx, cancel := context.WithTimeout(g.life, g.Timeout/2) // The caller then hears why it is late.
+		receipt, setback := g.Network.SubmitSigned(ctx, envelope)
+		cancel()
+		if sent, ok := errors.AsType[*client.SubmitError](setback); setback == nil || ok && !sent.MaySettle() {
+			return receipt, setback
+		}
+		d.setback.Store(&setback)
+		ctx, cancel = context.WithTimeout(g.life, g.Timeout/2)
+		fate, err := g.Network.Lookup(ctx, envelope.ID, client.ReadOptions{})
 		cancel()
 		switch {
 		case err != nil:
 		case fate.State == client.Final:
 			return fate.Receipt, nil
 		case fate.State == client.Pruned:
-			return nil, fmt.Errorf("the fate of envelope %s is %w: no node keeps its heights", sent.ID, errUnknown)
-		default:
-			lapsed = fate.Lapsed(sent.ID)
+			return nil, fmt.Errorf("the fate of envelope %s is %w: no node keeps its heights", envelope.ID, errUnknown)
+		case fate.Lapsed(envelope.ID):
+			return nil, fmt.Errorf("envelope %s: %w (%w)", envelope.ID, client.ErrLapsed, setback)
+		}
+		if !wait.Sleep(g.life, resendAfter) {
+			return nil, setback
 		}
 	}
-	return nil, fmt.Errorf("its envelope expired without being ordered: %w", sent)
 }

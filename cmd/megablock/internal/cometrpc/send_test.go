@@ -3,9 +3,10 @@ package cometrpc
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -50,6 +51,8 @@ type chain struct {
 	payments  map[string]payment // by their bytes
 	sequences map[string]int
 	poor      bool // nobody can pay a fee
+	closed    bool // no node admits anything
+	admitted  map[format.ID]chan *client.Receipt
 	published []payment
 	applied   []payment
 	receipts  map[format.ID]*client.Receipt
@@ -59,7 +62,8 @@ func onChain(t *testing.T, test func(*chain)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &chain{t: t, began: time.Now(), payments: map[string]payment{}, sequences: map[string]int{}, receipts: map[format.ID]*client.Receipt{}}
 		c.delay = func(payment) time.Duration { return 3 * interval }
-		c.gateway = Handler(t.Context(), Config{Network: c, Submit: c.submit, Timeout: patience})
+		c.admitted = map[format.ID]chan *client.Receipt{}
+		c.gateway = Handler(t.Context(), Config{Network: c, Wrap: c.wrap, Timeout: patience})
 		test(c)
 	})
 }
@@ -100,29 +104,39 @@ func (c *chain) run(p payment) format.Outcome {
 	return format.Outcome{Status: format.Applied}
 }
 
-func (c *chain) submit(ctx context.Context, call []byte, last format.Height) (*client.Receipt, error) {
+func (c *chain) wrap(call []byte, last format.Height) (*format.Tx, error) {
 	expiry := c.height() + 1000
 	if last != 0 {
 		expiry = min(expiry, last)
 	}
+	return format.Draft{Salt: rand.Uint64(), Expiry: expiry, Legs: []format.Leg{{App: "cosmos", Call: call}}}.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+}
+
+func (c *chain) SubmitSigned(ctx context.Context, tx *format.Tx) (*client.Receipt, error) {
 	c.mu.Lock()
-	p := c.payments[string(call)]
+	settled, closed := c.admitted[tx.ID], c.closed
+	if settled == nil && !closed {
+		settled = make(chan *client.Receipt, 1)
+		c.admitted[tx.ID] = settled
+		p := c.payments[string(tx.Legs[0].Call)]
+		time.AfterFunc(c.delay(p), func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			if c.height() <= tx.ID.Expiry() {
+				c.receipts[tx.ID] = &client.Receipt{Receipt: format.Receipt{ID: tx.ID, Height: c.height(), Outcome: c.run(p)}}
+				settled <- c.receipts[tx.ID]
+			}
+		})
+	}
 	c.mu.Unlock()
-	id, settled := format.ID(format.Sum(fmt.Append(nil, call, time.Now()))), make(chan *client.Receipt, 1)
-	binary.BigEndian.PutUint64(id[:], uint64(expiry))
-	time.AfterFunc(c.delay(p), func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if c.height() <= expiry {
-			c.receipts[id] = &client.Receipt{Receipt: format.Receipt{ID: id, Height: c.height(), Outcome: c.run(p)}}
-			settled <- c.receipts[id]
-		}
-	})
+	if closed {
+		return nil, &client.SubmitError{ID: tx.ID, Err: fmt.Errorf("%w: unfunded", client.ErrGaveUp)}
+	}
 	select {
 	case receipt := <-settled:
 		return receipt, nil
 	case <-ctx.Done():
-		return nil, &client.SubmitError{ID: id, Err: ctx.Err()}
+		return nil, &client.SubmitError{ID: tx.ID, Err: ctx.Err()}
 	}
 }
 
@@ -317,5 +331,18 @@ func TestARejectedQueryNamesNoOtherHeightThanItRead(t *testing.T) {
 				t.Errorf("asked for height %d, it gives code %d at %d", height, got.Code, got.Height)
 			}
 		}
+	})
+}
+
+func TestWhatNoNodeAdmittedIsSentAgain(t *testing.T) {
+	onChain(t, func(c *chain) {
+		c.closed = true
+		tx := c.sign(payment{account: "alice"})
+		c.broadcast(tx, "unfunded")
+		c.mu.Lock()
+		c.closed = false
+		c.mu.Unlock()
+		time.Sleep(2 * resendAfter)
+		c.lookUp(tx, "code 0")
 	})
 }
