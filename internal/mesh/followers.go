@@ -23,6 +23,7 @@ type directory struct {
 	// number passes to another key, so what other packages remember of a peer stays true.
 	followers  []*peer
 	listed     []Follower
+	serving    []Follower // those listed that have not become validators
 	validators []Validator
 	admitted   map[string]admission // by key, with the validators
 	// promoted has the followers that have proven their keys at a validator's address.
@@ -58,7 +59,10 @@ func (d *directory) admit(p *peer, key ed25519.PublicKey, before *directory) err
 
 // Followers returns those that may dial this node now, in the order of their list, which must not
 // be changed. A key keeps its number for as long as the mesh exists, and a new one gets the next.
-func (m *Mesh) Followers() []Follower { return m.identity.directory.Load().listed }
+func (m *Mesh) Followers() []Follower { return m.identity.directory.Load().serving }
+
+// Listed is [Mesh.Followers] with those that have proven to be validators.
+func (m *Mesh) Listed() []Follower { return m.identity.directory.Load().listed }
 
 // SetFollowers replaces the list of followers, and hangs up on those that are no longer on it.
 // After an error the old list holds. It does nothing on a follower, which only visitors dial.
@@ -69,7 +73,7 @@ func (m *Mesh) SetFollowers(keys []ed25519.PublicKey) error {
 	m.listing.Lock()
 	defer m.listing.Unlock()
 	before := m.identity.directory.Load()
-	d := &directory{followers: slices.Clone(before.followers), validators: before.validators, visitors: before.visitors, lastVisitor: before.lastVisitor}
+	d := &directory{followers: slices.Clone(before.followers), promoted: before.promoted, validators: before.validators, visitors: before.visitors, lastVisitor: before.lastVisitor}
 	for _, key := range keys {
 		i := slices.IndexFunc(d.followers, func(p *peer) bool { return p.key.Equal(key) })
 		if i < 0 {
@@ -120,7 +124,7 @@ func (m *Mesh) promote(key string) error {
 // publish makes d the directory. Any operator can name a follower's key as its validator's,
 // so that stays the follower's until [Mesh.promote].
 func (m *Mesh) publish(d, before *directory) error {
-	d.admitted = map[string]admission{}
+	d.admitted, d.serving = map[string]admission{}, nil
 	for slot, v := range d.validators {
 		for _, key := range []ed25519.PublicKey{v.Key, v.Next} {
 			if p := m.peers[slot]; p != nil && key != nil && !d.keepsForFollower(key) {
@@ -134,6 +138,7 @@ func (m *Mesh) publish(d, before *directory) error {
 		if holder := d.admitted[string(f.Key)].peer; holder != nil && m.isValidator(holder.id) {
 			continue
 		}
+		d.serving = append(d.serving, f)
 		if err := d.admit(d.followers[int(f.Peer)-m.validators], f.Key, before); err != nil {
 			return err
 		}

@@ -53,6 +53,12 @@ func TestAValidatorThatIsStillListedAsAFollowerIsAValidator(t *testing.T) {
 	c.Mesh(0).Serve(topicWhoAmI, tellWho)
 	c.Start()
 	awaitKnownAs(t, c.Mesh(1), 1)
+	for range 2 {
+		if followers := c.Mesh(0).Followers(); followers != nil {
+			t.Errorf("it still counts among the followers: %v", followers)
+		}
+		must.Do(c.Mesh(0).SetFollowers([]ed25519.PublicKey{c.Config(0).Validators[1].Key}))
+	}
 }
 
 func TestAFollowersCallAtASeedDoesNotEndItsOwnConnection(t *testing.T) {

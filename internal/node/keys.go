@@ -120,12 +120,7 @@ func (s *settings) promoteKeys(entry genesis.Validator) error {
 }
 
 // finishPromotion completes a [settings.promoteKeys] that a crash has cut short. The home must be locked.
-func (s *settings) finishPromotion() error {
-	if s.awaitsKey(s.validator.NodeKey) {
-		return s.promoteKeys(s.validator)
-	}
-	return s.promoteConsensusKey(s.validator)
-}
+func (s *settings) finishPromotion() error { return s.promoteConsensusKey(s.validator) }
 
 func (s *settings) promoteConsensusKey(entry genesis.Validator) error {
 	if s.strandedKey(entry) == nil {
@@ -144,14 +139,14 @@ func (s *settings) strandedKey(entry genesis.Validator) ed25519.PrivateKey {
 }
 
 // moveKey also works between file systems. A crash may then leave the key in both places.
+// One that is found in both stays so, since they may be one file under two mounts.
 func moveKey(from, to string) error {
-	err := os.Rename(from, to)
-	if !errors.Is(err, syscall.EXDEV) {
-		return cmp.Or(err, durable.SyncDir(vfs.Default, filepath.Dir(to)))
-	}
 	key, err := keyfile.Load(from)
-	if err != nil {
+	if there, _ := keyfile.Load(to); err != nil || key.Equal(there) {
 		return err
+	}
+	if err := os.Rename(from, to); !errors.Is(err, syscall.EXDEV) {
+		return cmp.Or(err, durable.SyncDir(vfs.Default, filepath.Dir(to)))
 	}
 	draft := to + ".next"
 	if err := cmp.Or(os.RemoveAll(draft), keyfile.Save(draft, key)); err != nil {

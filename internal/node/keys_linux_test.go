@@ -27,7 +27,7 @@ func TestKeysAreReplacedOnAnotherFileSystem(t *testing.T) {
 			err = s.finishPromotion()
 		}
 		left := must.Get(os.ReadDir(filepath.Dir(s.home.Successor().NodeKeyFile())))
-		if err != nil || len(left) > 0 || s.loadKeys() != nil || !s.consensusKey.Equal(secondKey) {
+		if err != nil || len(left) > 0 && inForce.Equal(firstKey) || s.loadKeys() != nil || !s.consensusKey.Equal(secondKey) {
 			t.Errorf("%s: %v, and %v still wait", name, err, left)
 		}
 	}

@@ -68,3 +68,14 @@ func TestAFollowerWhoseKeyACharterNamesStaysAFollower(t *testing.T) {
 		t.Error("a validator that has lost its consensus key passes for a follower")
 	}
 }
+
+// The two directories may be mounts of one volume.
+func TestAStartRemovesNoWaitingKeyThatIsInPlaceAlready(t *testing.T) {
+	s := homeWithKeys(t, map[string]ed25519.PrivateKey{
+		"keys/node.key": secondKey, "keys/consensus.key": secondKey, "next/keys/node.key": secondKey, "next/keys/consensus.key": secondKey,
+	})
+	must.Do(s.loadKeys())
+	if must.Do(s.finishPromotion()); s.nextKeys() == nil {
+		t.Error("it has removed one")
+	}
+}

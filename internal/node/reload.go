@@ -59,7 +59,7 @@ func followerKeys(listed []format.Address) (keys []ed25519.PublicKey) {
 
 func (n *node) reloadFollowers(listed []format.Address) error {
 	same := func(f mesh.Follower, key format.Address) bool { return format.Address(f.Key) == key }
-	if !n.isValidator() || slices.EqualFunc(n.mesh.Followers(), listed, same) {
+	if !n.isValidator() || slices.EqualFunc(n.mesh.Listed(), listed, same) {
 		return nil
 	}
 	if err := n.mesh.SetFollowers(followerKeys(listed)); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
@@ -198,7 +199,7 @@ func TestAnEarlierReleaseIsStillGreeted(t *testing.T) {
 	inArena(t, 0, []int64{1, 1}, func(t *testing.T, a *arena) {
 		a.traitor(1).Serve(wire.AskTopic, func(_ context.Context, _ mesh.Peer, request []byte) ([]byte, error) {
 			if must.Get(wire.ParseAsk(request)).Machine {
-				return nil, mesh.RemoteError("1 byte too many")
+				return nil, mesh.RemoteError("malformed encoding: 1 bytes left over")
 			}
 			return wire.Answer{Vouches: true}.Append(nil), nil
 		})
@@ -220,6 +221,50 @@ func TestAnEquivocationByAValidatorsNextKeyIsKeptToo(t *testing.T) {
 		}
 		if caught := a.seats[0].Status().Equivocations; len(caught) != 2 || caught[0].Height+caught[1].Height != 5+keyChange {
 			t.Errorf("it keeps %+v", caught)
+		}
+	})
+}
+
+func TestAPeerThatTakesAValidatorForAFollowerDoesNotTestify(t *testing.T) {
+	inArena(t, 0, []int64{1, 1}, func(t *testing.T, a *arena) {
+		a.start(1)
+		a.seats[1].plug.Serve(wire.AskTopic, func(ctx context.Context, _ mesh.Peer, request []byte) ([]byte, error) {
+			reply, err := newResponder(a.seats[1].Engine).answer(ctx, 2, request)
+			if err != nil {
+				return nil, mesh.RemoteError(err.Error())
+			}
+			return reply, nil
+		})
+		if a.reboot(0); a.within(time.Second, func() bool { return a.seats[0].Status().Voting }) {
+			t.Error("it votes")
+		}
+	})
+}
+
+func TestRebootsAtTheLastHeightBeforeAMoveNeedNoOperator(t *testing.T) {
+	bug := knownbug.Expect(t, "nobody dials the clean machine before its keys start, and the old one is no witness for it")
+	const moved = 3
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.announceKeys(moved)
+		s, release := a.seats[0], a.holdLastHeight()
+		a.start(0, 1, 2, moved)
+		must.Get(s.Await(t.Context(), keyChange-2))
+		time.Sleep(time.Second)
+		a.stop(0, 1)
+		release()
+		if a.reboot(0, 1); a.advancesWithin(2 * witnessPatience) {
+			return
+		}
+		bug.Errorf("the chain stands")
+		if reason := s.Status().Reason; !strings.Contains(reason, "recover-signer --gone "+a.genesis.Validators[moved].Name) {
+			t.Errorf("it says: %s", reason)
+		}
+		for i := range 2 {
+			a.stop(i)
+			check(t, signer.Recover(a.seats[i].fs, "signer", []int{moved}))
+		}
+		if a.start(0, 1); !a.advancesWithin(time.Minute) {
+			t.Errorf("after that command it says: %s", s.Status().Reason)
 		}
 	})
 }

@@ -23,4 +23,11 @@ func TestAServiceFindsTheMemoThatAShellHasLeftOnce(t *testing.T) {
 	if elsewhere().Read() != nil {
 		t.Error("a later start is told too that the key has never signed")
 	}
+	service := os.Getenv("RUNTIME_DIRECTORY")
+	check(t, MemoFor(signerDir).Write([]byte("older")))
+	t.Setenv("RUNTIME_DIRECTORY", "")
+	check(t, MemoFor(signerDir).Write([]byte("newer")))
+	if t.Setenv("RUNTIME_DIRECTORY", service); string(MemoFor(signerDir).Read()) != "newer" {
+		t.Error("the service knows nothing of what was signed in a start by hand")
+	}
 }

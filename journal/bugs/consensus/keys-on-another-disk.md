@@ -7,6 +7,7 @@
 **Cause.** The waiting keys were renamed into place.
 
 **Fix.** They are copied where a rename cannot work, and a start completes that after a crash. If `keys/` cannot be written at all, the node says to move them by hand, and goes on if it has taken them up already. No test covers that.
+At first a start also removed waiting keys that were in place already. With one volume mounted at both places, that deleted the only copy (keys-2): `TestAStartRemovesNoWaitingKeyThatIsInPlaceAlready`.
 
 **Cost.** None.
 

@@ -9,6 +9,9 @@
 **Fix.** Such a key stays the follower's until a handshake at the validator's address proves it. A home that has neither a consensus key nor a signer's record, and is not in the genesis, is a follower's.
 To drop the follower instead would have let one operator cut an archive off, and end its claims.
 
-**Cost.** A follower that really becomes a validator stays on the lists until it is taken off.
+**Two bugs that this fix brought,** found by a model-run test of it. A follower that had really become a validator was still awaited as a follower (keys-4). And a reload of the list made it a follower again, whose greeting got an answer without testimony, so that a rolled-back key signed twice (keys-5).
+A proven key now leaves the followers and stays proven, and a node refuses a validator's greeting from what it takes for a follower: `TestAPeerThatTakesAValidatorForAFollowerDoesNotTestify`.
+
+**Cost.** None.
 
 **Tests.** `TestAFollowerKeepsAKeyThatAValidatorHasOnlyNamed`, `TestAValidatorThatIsStillListedAsAFollowerIsAValidator`, `TestAFollowerWhoseKeyACharterNamesStaysAFollower`.
