@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -30,24 +31,41 @@ func (c *Client) ProveLapse(ctx context.Context, id format.ID, route Route) (boo
 			return false, err
 		}
 	}
+	tx, err := c.searchCuts(ctx, id, last, route)
+	return tx == nil && err == nil, err
+}
+
+// TransactionOf returns the transaction that has a receipt, where [Client.Inspect] cannot since it waited and never ran.
+// It searches the heights that could have ordered it, as [Client.ProveLapse] does.
+func (c *Client) TransactionOf(ctx context.Context, r *Receipt, route Route) (*format.Tx, error) {
+	tx, err := c.searchCuts(ctx, r.ID, min(r.Height, r.ID.Expiry()), route)
+	if tx == nil && err == nil {
+		err = unverifiable("no height has ordered %s", r.ID)
+	}
+	return tx, err
+}
+
+// searchCuts returns a transaction if some height up to last has ordered it, or else nil.
+func (c *Client) searchCuts(ctx context.Context, id format.ID, last format.Height, route Route) (*format.Tx, error) {
+	var found atomic.Pointer[format.Tx]
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(searchWidth)
-	for height := max(1, last-min(last, c.genesis.Window)); height <= last; height++ {
+	for height := last; height > 0 && id.Expiry()-height <= c.genesis.Window && found.Load() == nil; height-- {
 		group.Go(func() error {
 			batches, err := c.cut(ctx, ReadOptions{Height: height, Route: route})
 			for _, batch := range batches {
-				if slices.ContainsFunc(batch.Txs, func(tx *format.Tx) bool { return tx.ID == id }) {
+				if i := slices.IndexFunc(batch.Txs, func(tx *format.Tx) bool { return tx.ID == id }); i >= 0 {
+					found.Store(batch.Txs[i])
 					return errOrdered
 				}
 			}
 			return err
 		})
 	}
-	err := group.Wait()
-	if errors.Is(err, errOrdered) {
-		return false, nil
+	if err := group.Wait(); found.Load() == nil {
+		return nil, err
 	}
-	return err == nil, err
+	return found.Load(), nil
 }
 
 // cut returns the verified batches that a height ordered.

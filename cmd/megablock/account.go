@@ -32,7 +32,7 @@ The council grants all credit: see 'megablock amend'.`,
 		if err != nil {
 			return nil, err
 		}
-		return rowView{Account: account.Address(), Row: row, Height: height}, nil
+		return rowView{Account: account.Address(), Row: row, Height: height, policy: s.accounts.policy}, nil
 	})
 	cmd.AddCommand(
 		c.rowCommand("open --from NAME @ACCOUNT", "Open a row for another account, at the charter's row_price", 1),
@@ -99,16 +99,18 @@ type rowView struct {
 	Row      *format.Row    `json:"row"`
 	Height   format.Height  `json:"height"`
 	Verified *proofView     `json:"verified"` // always nil
+
+	policy func(lock format.Address) format.Policy
 }
 
 func (v rowView) writeText(w io.Writer) {
-	fmt.Fprintf(w, "account\t%s\n", v.Account.Checksummed())
+	fmt.Fprintf(w, "account\t%s\n", v.policy(v.Account).Checksummed())
 	if v.Row == nil {
 		fmt.Fprintf(w, "row\tnone\n")
 	} else {
 		fmt.Fprintf(w, "row\t%d\ncredit\t%d\nquota\t%d, refilled by %d a height\n", v.Row.Slot, v.Row.Credit, v.Row.Quota, v.Row.Rate)
 		if v.Row.Lock != v.Account {
-			fmt.Fprintf(w, "keys\treplaced by %s\n", v.Row.Lock.Checksummed())
+			fmt.Fprintf(w, "keys\treplaced by %s\n", v.policy(v.Row.Lock).Checksummed())
 		}
 		if highest := v.Row.Highest(); highest > 0 {
 			fmt.Fprintf(w, "references\tnone above %d, known from %d, in %d of %d ranges\n", highest, max(v.Row.Floor, 1), len(v.Row.Used), v.Row.MaxRanges)

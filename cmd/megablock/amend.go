@@ -120,7 +120,7 @@ func (c *cli) amend(ctx context.Context, s *session, f amendFlags, args []string
 	}
 	v, next, err := s.review(ctx, motion, f.force)
 	if err != nil {
-		return nil, err
+		return s.reviewRepeat(ctx, f, motion, err)
 	}
 	legs := motion
 	if f.motion != 0 {
@@ -140,6 +140,41 @@ func (c *cli) amend(ctx context.Context, s *session, f amendFlags, args []string
 		err = withStatus(exitUnknown, err)
 	}
 	return v, err
+}
+
+// reviewRepeat answers for a motion that has failed its review, which an earlier run of the same command may have brought about.
+func (s *session) reviewRepeat(ctx context.Context, f amendFlags, legs []format.Leg, failure error) (view, error) {
+	if f.signing.dryRun || f.signing.signOnly || f.signing.prepare != "" || mayPass(failure) {
+		return nil, failure
+	}
+	if f.motion != 0 {
+		legs = client.Vote(f.motion, legs...)
+	}
+	if from, err := s.accounts.readAccount(f.signing.from); err == nil && f.signing.reference != 0 {
+		fate, err := s.Reference(ctx, from, f.signing.reference, client.ReadOptions{})
+		if err != nil {
+			return nil, errors.Join(failure, err)
+		}
+		if e := fate.Entry; e != nil && format.Motion(e.Tx.Legs) == format.Motion(legs) {
+			receipt := s.explain(ctx, e.Receipt, e.Tx)
+			if err := receipt.verdict(); err != nil || !f.wait {
+				return receipt, err
+			}
+			return receipt, s.awaitHeight(ctx, e.Height+genesis.Notice)
+		}
+	}
+	if votes, err := s.Votes(ctx, client.ReadOptions{}); err == nil && f.motion != 0 && votes.Number > f.motion {
+		return nil, withStatus(exitUsage, fmt.Errorf("%w\nMotion %d has passed already, and may have been this one: see 'megablock charter'", failure, f.motion))
+	}
+	return nil, failure
+}
+
+func (s *session) awaitHeight(ctx context.Context, height format.Height) (err error) {
+	for err == nil && s.Height() < height {
+		wait.Sleep(ctx, s.genesis.BlockInterval.Duration)
+		_, err = s.Roots(ctx, client.ReadOptions{})
+	}
+	return err
 }
 
 // motionWords is [words] for a motion. An argument that is empty or a JSON object is an

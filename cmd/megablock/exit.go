@@ -65,9 +65,10 @@ func followsUp(cmd *cobra.Command, args []string) bool {
 	if dryRun || signOnly || flags.Changed("prepare") {
 		return false
 	}
-	// The parser stops at the first mistake, and may have taken the flag for another's value.
+	// The parser stops at the first mistake, and may have taken the flag, or the command's name, for another's value.
 	referenced := slices.ContainsFunc(args, func(arg string) bool { return strings.HasPrefix(arg, "--reference") })
-	return referenced || slices.Contains([]string{"send", "receipt", "reference"}, cmd.Name())
+	named := func(word string) bool { return word == "send" || word == "receipt" || word == "reference" }
+	return referenced || named(cmd.Name()) || !cmd.HasParent() && slices.ContainsFunc(args, named)
 }
 
 // An unreachableError is why the nodes cannot answer.

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/keyfile"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/node/config"
 )
 
@@ -137,4 +138,40 @@ func TestAnABCIApplicationsRejectionIsNoNever(t *testing.T) {
 	if _, err := new(session).conclude(t.Context(), r, receiptView{outcomeView: viewOutcome(r.Outcome)}); err == nil || exitStatus(err) != 3 {
 		t.Errorf("status %d: %v", exitStatus(err), err)
 	}
+}
+
+func TestAMistakeBeforeTheCommandsNameSaysNothingOfThePayment(t *testing.T) {
+	for _, line := range []string{"--home send pay.json", "--home receipt 00", "--unproven reference @alice 7"} {
+		if err := (&cli{stdout: io.Discard, stderr: io.Discard}).run(t.Context(), strings.Fields(line)); err == nil || exitStatus(err) != 64 {
+			t.Errorf("%s: status %d: %v", line, exitStatus(err), err)
+		}
+	}
+}
+
+// What waits and never runs gives its reference back, and the height of its receipt does not have its bytes.
+func TestTheReceiptOfASigningThatWaitedInVainDoesNotDecideItsReference(t *testing.T) {
+	d := newDeskOf(t, 1)
+	statuses := map[*format.Tx]int{}
+	for reference, status := range []int{1, 3} {
+		draft := format.Draft{Genesis: d.chain.Genesis.Hash(), Expiry: d.chain.Height() + 2, Legs: []format.Leg{{App: apitest.Sink}, {App: apitest.Sink}}}
+		draft.Reference = uint64(reference)
+		tx := must.Get(draft.Sign(apitest.Key))
+		d.chain.Offer(tx)
+		statuses[tx] = status
+	}
+	for range 2 * apitest.Window {
+		d.chain.Commit(apitest.Plan{Stall: true})
+	}
+	d.chain.Commit(apitest.Plan{})
+	for tx, status := range statuses {
+		d.want(status, "expired", "receipt --timeout 10m "+tx.ID.String())
+	}
+}
+
+func TestARepeatedAmendmentIsNotJudgedByTheCharterThatItHasChanged(t *testing.T) {
+	d := newDeskOf(t, 1)
+	const vote = "amend --timeout 10m --force --from alice --motion 1 set row_price 5 "
+	first := idSent(d.want(0, "announced", vote+"--reference 1"))
+	d.want(0, first, vote+"--reference 1")
+	d.want(64, "has passed already", vote)
 }

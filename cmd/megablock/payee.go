@@ -55,9 +55,10 @@ func differences(a, b format.Address) (n int) {
 }
 
 // checkSpendable refuses an account of this home for which too few keys can sign. Earlier releases made such policies.
+// One of one only names an address, whose keys may be elsewhere.
 func (as accounts) checkSpendable(address format.Address) error {
 	for _, a := range as {
-		if a.Address == address && a.Policy != nil && !a.Policy.CanSign() {
+		if a.Address == address && a.Policy != nil && len(a.Policy.Keys) > 1 && !a.Policy.CanSign() {
 			return fmt.Errorf("nobody can sign for @%s, since some of its members are no keys, so what it gets is lost", a.Name)
 		}
 	}

@@ -70,16 +70,12 @@ func referenceAdvice(holder format.Address, reference uint64) string {
 // conclude judges a payment by the receipt of one signing. If that has a reference and did not use it, the
 // payment's fate is that of the transaction which did, and is not known until there is one.
 func (s *session) conclude(ctx context.Context, r *client.Receipt, v receiptView) (view, error) {
-	// Only ordering rejects a transaction before it has used its reference.
-	if v.Lacking != "" && r.Part == format.NodePart && r.Outcome.Status == format.Rejected && (v.tx == nil || !r.Decides(v.tx)) {
-		details, err := s.Inspect(ctx, r, true, client.ReadOptions{})
-		if err != nil {
-			return v, withStatus(exitUnknown, errors.Join(fmt.Errorf("find out whether it has used a reference: %w", err), errUndecided))
-		}
-		v.tx, v.ranAsBundle = cmp.Or(v.tx, details.Tx), details.Ordered > 0
-	}
-	if v.tx == nil {
+	// What an application has judged alone, and what has applied, has used its reference.
+	if r.Outcome.Status == format.Applied || r.Outcome.Status == format.Rejected && r.Part != format.NodePart {
 		return v, v.verdict()
+	}
+	if err := s.complete(ctx, r, &v); err != nil {
+		return v, withStatus(exitUnknown, errors.Join(fmt.Errorf("find out whether it had a reference, and used it: %w", err), errUndecided))
 	}
 	holder, reference := v.tx.Reference()
 	if v.ranAsBundle || r.Decides(v.tx) {
@@ -97,9 +93,23 @@ func (s *session) conclude(ctx context.Context, r *client.Receipt, v receiptView
 		return v, withStatus(exitUsage, fmt.Errorf("this copy changed nothing: %s\nA transaction with other legs or another memo has applied with that reference: see 'megablock receipt %s'",
 			v.outcomeText(), fate.Entry.ID))
 	}
-	other := s.explain(ctx, fate.Entry.Receipt, fate.Entry.Tx)
-	other.Copy = &copyView{v.ID, v.outcomeView, v.chargeView}
-	return other, other.verdict()
+	v.DecidedBy = new(s.explain(ctx, fate.Entry.Receipt, fate.Entry.Tx))
+	return v, v.DecidedBy.verdict()
+}
+
+// complete fetches what [session.explain] did without, if the verdict depends on it.
+func (s *session) complete(ctx context.Context, r *client.Receipt, v *receiptView) (err error) {
+	if v.Lacking != "" && (v.tx == nil || !r.Decides(v.tx)) {
+		details, err := s.Inspect(ctx, r, true, client.ReadOptions{})
+		if err != nil {
+			return err
+		}
+		v.tx, v.ranAsBundle = cmp.Or(v.tx, details.Tx), details.Ordered > 0
+	}
+	if v.tx == nil {
+		v.tx, err = s.TransactionOf(ctx, r, client.Route{})
+	}
+	return err
 }
 
 // samePayment reports whether two transactions do the same for the same accounts, whoever signed and sent them, and whenever.
@@ -113,11 +123,4 @@ func samePayment(a, b *format.Tx) bool {
 		}
 	}
 	return true
-}
-
-// A copyView is a signing that changed nothing, where another has decided the payment.
-type copyView struct {
-	ID format.ID `json:"id"`
-	outcomeView
-	chargeView
 }

@@ -68,11 +68,14 @@ func (c *cli) readPolicy(threshold string, words []string) (format.Policy, error
 		if err != nil {
 			return format.Policy{}, err
 		}
-		if len(known.policy(key).Keys) > 1 || format.NamesSeveralKeys(strings.TrimPrefix(strings.TrimSpace(word), "@")) {
-			return format.Policy{}, fmt.Errorf("%s is several keys itself, and a policy holds only single ones", word)
-		}
 		if err := known.checkChecksummed(word); err != nil {
 			return format.Policy{}, err
+		}
+		if needed == 1 && len(words) == 1 && !key.IsKey() { // That only names it, and no policy will take the name.
+			return format.OneKey(key), nil
+		}
+		if len(known.policy(key).Keys) > 1 || format.NamesSeveralKeys(strings.TrimPrefix(strings.TrimSpace(word), "@")) {
+			return format.Policy{}, fmt.Errorf("%s is several keys itself, and a policy holds only single ones", word)
 		}
 		keys = append(keys, key)
 	}

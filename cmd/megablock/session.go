@@ -233,6 +233,7 @@ func (c *cli) showResult(cmd *cobra.Command, s *session, result view) error {
 	case !s.sending.Load():
 		return err
 	case isReceipt:
+		receipt = *cmp.Or(receipt.DecidedBy, &receipt)
 		c.warn("the receipt could not be written (%v): transaction %s, at height %d: %s", err, receipt.ID, receipt.Height, receipt.outcomeText())
 	default:
 		c.warn("the result could not be written: %v", err)

@@ -93,7 +93,7 @@ func (c *cli) deliver(ctx context.Context, s *session, f signingFlags, legs []fo
 			return nil, err
 		}
 		result, err := c.dispatch(ctx, s, f, plain)
-		if !isUnauthorized(result) {
+		if err == nil || !isUnauthorized(result) {
 			return result, err
 		}
 		if party, _ := s.party(ctx, from); party.Policy.Threshold == 0 || party.Policy.Lock() == from {

@@ -217,3 +217,22 @@ func TestARetentionCannotBeMinutesByMistake(t *testing.T) {
 	wantError(t, quietly(t, config.Home(t.TempDir()), "init", "--retention", "6m"), "minutes or months")
 	succeed(t, quietly(t, config.Home(t.TempDir()), "init", "--retention", "6m0s"))
 }
+
+func TestOneOfOneNamesAnAccountOfSeveralKeys(t *testing.T) {
+	d := newDeskOf(t, 1)
+	d.want(0, "", "keys join partner 1 @"+jointOf(false).Checksummed)
+	d.want(0, "applied", pay+"sink pay @partner")
+	d.want(1, "is no key", "keys join escrow 2 @alice @partner")
+	d.want(0, "", "keys join pair 2 @alice @"+addressOf("b").Checksummed())
+	d.want(0, "mbp1", "account --timeout 10m @pair")
+}
+
+func TestAnOperatorsAddressCannotBeMistypedHexadecimal(t *testing.T) {
+	file, joint := filepath.Join(t.TempDir(), "operator.address"), jointOf(false)
+	for text, sound := range map[string]bool{joint.Address.String(): false, joint.Checksummed: true, addressOf("a").String(): true} {
+		succeed(t, os.WriteFile(file, []byte(text+"\r\n"), 0o600))
+		if _, err := keyfile.LoadAddress(file); (err == nil) != sound {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}

@@ -31,8 +31,8 @@ func TestTwoBanksSettleOnceWithKeysThatAreOffline(t *testing.T) {
 	}
 	WantText(t, run("keys join bank 2"+keys), "2 of 3 keys")
 	run("tx --from alice --reference 1 ledger transfer @bank EUR 500")
-	const repeated = "this copy rejected at leg 0: duplicate"
-	WantText(t, run("tx --from alice --reference 1 ledger transfer @bank EUR 500"), "outcome applied", repeated)
+	const repeated = "outcome rejected at leg 0: duplicate"
+	WantText(t, run("tx --from alice --reference 1 ledger transfer @bank EUR 500"), "payment applied", repeated)
 
 	const deal = " ledger transfer @bank USD 100, as @bank ledger transfer @alice EUR 90"
 	file, duplicate := filepath.Join(t.TempDir(), "deal.json"), filepath.Join(t.TempDir(), "copy.json")
@@ -48,7 +48,7 @@ func TestTwoBanksSettleOnceWithKeysThatAreOffline(t *testing.T) {
 	AwaitReady(n.Nodes...)
 	RunExiting(t, 64, "lacks 1 of the 2 seals", in(online, "send "+file)...)
 	WantText(t, run("send "+file+" "+duplicate), "outcome applied")
-	WantText(t, run("send "+duplicate+" "+file), "outcome applied", repeated)
+	WantText(t, run("send "+duplicate+" "+file), "payment applied", repeated)
 	WantText(t, run("query ledger account @bank"), "value 100 410 0 0")
 
 	WantText(t, run("reference @alice 2"), "as @bank ledger transfer @alice EUR 90", "outcome applied")

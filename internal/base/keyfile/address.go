@@ -16,8 +16,13 @@ func LoadAddress(path string) (address format.Address, _ error) {
 	if err != nil {
 		return address, err
 	}
-	if err = address.UnmarshalText(bytes.TrimPrefix(bytes.TrimSpace(text), []byte("@"))); err == nil && address == (format.Address{}) {
+	text = bytes.TrimPrefix(bytes.TrimSpace(text), []byte("@"))
+	switch err = address.UnmarshalText(text); {
+	case err != nil:
+	case address == format.Address{}:
 		err = errors.New("nobody has the key of the zero address")
+	case bytes.EqualFold(text, []byte(address.String())) && !address.IsKey():
+		err = fmt.Errorf("%w: write it as 'megablock keys' shows it", format.ErrNoKey)
 	}
 	if err != nil {
 		return address, fmt.Errorf("%s must hold one address: %w", path, err)
