@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"syscall"
 	"testing"
 	"time"
 
@@ -11,41 +10,27 @@ import (
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
-// A node admits for a few seconds after it has lost its quorum, so the payment waits in its lane when the others return.
+// The blocks are long, so that the payment arrives while their time is still that from before the halt.
 func TestAPaymentAfterAHaltIsNotDatedBeforeIt(t *testing.T) {
-	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 1)
-	Start(n.Nodes...)
-	AwaitReady(n.Nodes...)
-	v, absent := n.Nodes[0], n.Nodes[1]
-	v.AwaitHeight(25)
-	Signal(syscall.SIGSTOP, absent)
-	time.Sleep(2 * time.Second)
-	last := format.Height(v.Status().GetHeight())
-	tx := must.Get(format.Draft{Genesis: n.Genesis.Hash(), Expiry: last + n.Genesis.Window, Legs: Tip().Legs}.Sign(Alice))
-	_, _ = Ask(v.Raw.Submit, &apiv1.SubmitRequest{Transaction: tx.Bytes})
+	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1)
+	n.SetBlockInterval(time.Second)
+	v := n.Nodes[0]
+	Start(v)
+	v.AwaitHeight(3)
+	StopCleanly(v)
 	time.Sleep(8 * time.Second)
-	Signal(syscall.SIGCONT, absent)
 
-	var height uint64
-	Await(t, "its receipt", func() bool {
+	signed, tx := time.Now(), must.Get(format.Draft{Genesis: n.Genesis.Hash(), Expiry: n.Genesis.Window, Legs: Tip().Legs}.Sign(Alice))
+	Start(v)
+	var roots *apiv1.GetRootsResponse
+	Await(t, "the height of its receipt", func() bool {
 		reply, _ := Ask(v.Raw.Submit, &apiv1.SubmitRequest{Transaction: tx.Bytes, Wait: true})
-		height = reply.GetFate().GetReceipt().GetHeight()
-		return height > 0
-	})
-	timeOf := func(height uint64) (at time.Duration) {
-		Await(t, "a height's time", func() bool {
-			roots, err := Ask(v.Raw.GetRoots, &apiv1.GetRootsRequest{Height: height})
-			at = time.Duration(roots.GetTimeUnixMs()) * time.Millisecond
-			return err == nil
-		})
-		return at
-	}
-	for h := uint64(last) - 20; h < uint64(last)+2; h++ {
-		if timeOf(h+1)-timeOf(h) > 2*time.Second {
-			t.Skip("the heights before the halt were so slow that it may not count as one")
+		if receipt := reply.GetFate().GetReceipt(); receipt != nil {
+			roots, _ = Ask(v.Raw.GetRoots, &apiv1.GetRootsRequest{Height: receipt.GetHeight()})
 		}
-	}
-	if leap := timeOf(height+2) - timeOf(height); height <= uint64(last)+2 && leap > 8*time.Second {
-		t.Errorf("height %d has ordered it, and is dated %v before the halt's end", height, leap)
+		return roots != nil
+	})
+	if early := signed.Sub(time.UnixMilli(roots.GetTimeUnixMs())); early > 0 {
+		t.Errorf("it is dated %v before it was signed", early)
 	}
 }

@@ -178,17 +178,13 @@ func TestAMembersFollowerOutlivesItsFirstPass(t *testing.T) {
 	bug := knownbug.Expect(t, "a follower never renews its pass")
 	n, validators, followers := unlisted(t, 1, 1)
 	v, f := validators[0], followers[0]
-	givePass(v, f, time.Now().Add(pass.Life))
-	Start(n.Nodes...)
-	AwaitReady(f)
-	expiry := time.Now().Add(5 * time.Second)
+	Start(v)
+	AwaitReady(v)
+	expiry := time.Now().Add(10 * time.Second)
 	givePass(v, f, expiry)
-	time.Sleep(time.Until(expiry))
-	f.Process.Stop()
-	Await(t, "its seat to end", func() bool { return seated(v) == 0 })
 	Start(f)
-	Await(t, "it to answer", func() bool { return f.Status() != nil })
-	if !Within(3*time.Second, func() bool { return seated(v) > 0 }) {
-		bug.Errorf("it ran until its pass expired, and now gets no feed")
+	time.Sleep(time.Until(expiry))
+	if Within(Patience, func() bool { return seated(v) == 0 }) {
+		bug.Errorf("it gets no feed once its pass has expired")
 	}
 }
