@@ -176,7 +176,7 @@ func TestAFollowerWithoutASeatKeepsNoLinkToAValidator(t *testing.T) {
 
 func TestAMembersFollowerOutlivesItsFirstPass(t *testing.T) {
 	bug := knownbug.Expect(t, "a follower never renews its pass")
-	n, validators, followers := unlisted(t, 1, 1)
+	_, validators, followers := unlisted(t, 1, 1)
 	v, f := validators[0], followers[0]
 	Start(v)
 	AwaitReady(v)

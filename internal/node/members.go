@@ -93,7 +93,12 @@ func (n *node) guard(server *api.Server) {
 		d.terms.network = n.recallNetwork()
 		surveys := []openness.Survey{openness.Direct(n.network), relay.Survey(n.network, n.genesis.Hash())}
 		if n.pass != nil {
-			surveys = surveys[1:]
+			surveys = append(surveys[1:], openness.Hearsay(n.network))
+			openness.Answer(n.network, func() bool { // for the followers that it feeds
+				d.mu.Lock()
+				defer d.mu.Unlock()
+				return d.terms.network != api.RefusedByNetwork
+			})
 		}
 		n.add("openness", func(ctx context.Context) error {
 			return openness.Follow(ctx, n.book.Now, func(open bool) error { return n.noteNetwork(d, open) }, surveys...)

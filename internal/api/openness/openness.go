@@ -2,13 +2,15 @@
 // it does not become the one way into a network whose validators serve only members.
 //
 // A network is open if validators with over a third of the power say that they serve anyone. So a faulty
-// third can neither open the followers of a closed network, nor shut those of an open one.
+// third can neither open the followers of a closed network, nor shut those of an open one that hear the rest.
+// A follower that hears too few goes by any word that the network is closed.
 package openness
 
 import (
 	"bytes"
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,7 +38,7 @@ type Network interface {
 	Serve(topic mesh.Topic, answer func(ctx context.Context, from mesh.Peer, request []byte) ([]byte, error))
 }
 
-// Answer has a validator tell its followers whether it serves anyone.
+// Answer has a validator tell its followers whether it serves anyone, or a follower whether its network may.
 func Answer(network Network, servesAnyone func() bool) {
 	network.Serve(topic, func(context.Context, mesh.Peer, []byte) ([]byte, error) {
 		if servesAnyone() {
@@ -78,6 +80,15 @@ func Direct(network Network) Survey {
 	}
 }
 
+// Hearsay asks the sources of a follower with a pass. Their word can close it, and never open it.
+func Hearsay(network Network) Survey {
+	return func(ctx context.Context, validators genesis.Roster) map[int]bool {
+		words := Direct(network)(ctx, validators)
+		maps.DeleteFunc(words, func(_ int, servesAnyone bool) bool { return servesAnyone })
+		return words
+	}
+}
+
 // judge returns the verdict on some words, and whether an honest validator must be behind it.
 func judge(validators genesis.Roster, words map[int]bool) (open, known bool) {
 	power := map[bool]int64{}
@@ -105,6 +116,7 @@ func Follow(ctx context.Context, validators func() genesis.Roster, note func(ope
 				break
 			}
 		}
+		known = known || slices.Contains(slices.Collect(maps.Values(words)), false)
 		if known && (noted == nil || *noted != open) {
 			if err := note(open); err != nil {
 				return err

@@ -3,6 +3,7 @@ package openness
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -53,8 +54,18 @@ func TestANetworkIsOpenIfOverAThirdOfItsPowerIs(t *testing.T) {
 			got = append(got, verdict{int(time.Since(began).Minutes()), open})
 			return nil
 		}, Direct(network))
-		if want := []verdict{{1, true}, {4, false}, {6, true}, {8, false}}; err != nil || !slices.Equal(got, want) {
+		if want := []verdict{{1, true}, {4, false}, {6, true}, {7, false}}; err != nil || !slices.Equal(got, want) {
 			t.Errorf("got %v and %v, want %v", got, err, want)
+		}
+	})
+}
+
+func TestASourceCanOnlyCloseAFollower(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sources := new(validators)
+		sources.states.Store("oc--")
+		if words := Hearsay(sources)(t.Context(), slices.Repeat(genesis.Roster{{Power: 1}}, 4)); !maps.Equal(words, map[int]bool{1: false}) {
+			t.Errorf("it takes the words %v", words)
 		}
 	})
 }
