@@ -15,7 +15,12 @@ import (
 // validator, and believes a digest once those that give it are [peers.credible].
 // It fails with [errGone] when no digest can become so any more.
 func (p *peers) confirm(ctx context.Context, q request) (format.Hash, error) {
-	if p.relayed {
+	// A follower that few validators admit takes their word on other matters, but a false state would give wrong answers.
+	var least int64
+	if roster := p.book.Now(); int(p.network.Self()) >= len(roster) {
+		least = roster.Credible()
+	}
+	if _, inReach := p.weigh(nil); p.relayed || inReach < least {
 		return format.Hash{}, errGone
 	}
 	type answer struct {
@@ -55,6 +60,9 @@ func (p *peers) confirm(ctx context.Context, q request) (format.Hash, error) {
 		}
 		witnesses[a.digest][a.peer] = true
 		if p.credible(witnesses[a.digest]) {
+			if power, _ := p.weigh(witnesses[a.digest]); power < least { // The others have gone meanwhile.
+				break
+			}
 			return a.digest, nil
 		}
 	}

@@ -1,18 +1,22 @@
 package catchup
 
 import (
+	"errors"
 	"testing"
 
-	"tidewater.example/megablock/internal/base/knownbug"
-	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
 )
 
-// [peers.confirm] takes a chunk that cannot be checked on the word of whoever is credible.
 func TestAFollowerTakesNoUncheckedChunkOnTheWordOfItsOnlyValidator(t *testing.T) {
-	bug := knownbug.Expect(t, "a follower that few validators list takes an ABCI snapshot on their word")
-	p := newPeers(Config{Genesis: historytest.Genesis(validators, 1, window), Network: links{self: follower, up: []mesh.Peer{1}}}, nil)
-	if p.credible(map[mesh.Peer]bool{1: true}) {
-		bug.Errorf("it believes one of four")
+	t.Parallel()
+	n := startWithApplication(t)
+	n.nodes[1].face.behave(forgesConsistently)
+	for _, o := range n.nodes[2:validators] {
+		o.face.behave(misbehaviours["claims to have pruned"])
+	}
+	c := n.nodes[0].config
+	c.Network = links{Network: c.Network, self: follower, up: []mesh.Peer{1}}
+	if digest, err := newPeers(c, n.nodes[0].peers.metrics).confirm(n.ctx, request{height: n.chain.Height()}); !errors.Is(err, errGone) {
+		t.Errorf("confirmed %s, %v", digest, err)
 	}
 }
