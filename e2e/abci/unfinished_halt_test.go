@@ -12,6 +12,8 @@ import (
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/supervise"
 )
@@ -76,8 +78,10 @@ func TestAHaltFailsIfItLeavesABacklogThatWasNeverRun(t *testing.T) {
 		return v.Client.Sign(SignedBy(Alice, format.Leg{App: "kv", Call: []byte("count=2")}))
 	}})
 	awaitLine(v, "restarting an application")
-	halt := v.Highest() + 5
 	StopCleanly(v)
+	s := must.Get(signer.Open(nil, v.SignerDir(), nil, nil))
+	halt := s.Record().Last().Height + 3
+	Check(t, s.Close())
 	v.Configure(func(c *config.Config) { c.HaltHeight = halt })
 	Start(v)
 	v.Process.Doomed.Store(true)
