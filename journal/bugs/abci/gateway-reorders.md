@@ -9,6 +9,9 @@
 **Fix.** A transaction is sent only when every earlier one that may share a signer has a receipt, or has lapsed. The signers come from the SDK's `AuthInfo`. Where they cannot be read, it waits for all.
 The gateway then has the application simulate it, and refuses a wrong sequence without sending it, as CheckTx would.
 
+The order of arrival was not enough. On a crowded machine 6 of the 40 were refused, probably since one broadcast overtook another on its way in. Those that wait are now sorted by sequence: `TestABroadcastThatWasOvertakenGoesFirst`.
+One that overtakes the very first is still refused, unpublished, as CheckTx would.
+
 **What was rejected.** One lane keeps the order only until a hedge, a retry or that validator's failure. One queue for all accounts would bound the whole gateway to a few transactions a second.
 
 **Cost.** An account settles one transaction for each receipt's wait, and each transaction costs one more query.

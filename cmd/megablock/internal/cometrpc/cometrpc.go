@@ -66,7 +66,8 @@ type gateway struct {
 // Handler serves JSON-RPC by POST. It refuses pages of other origins, which could spend the payer's credit.
 // It follows what it has sent until ctx ends.
 func Handler(ctx context.Context, config Config) http.Handler {
-	g := &gateway{Config: config, life: ctx, outbox: newOutbox()}
+	g := &gateway{Config: config, life: ctx}
+	g.outbox = newOutbox(g.send)
 	methods := http.NewServeMux()
 	server.RegisterRPCFuncs(methods, map[string]*server.RPCFunc{
 		"health":              server.NewRPCFunc(func(*rpc.Context) (*results.ResultHealth, error) { return new(results.ResultHealth), nil }, ""),
@@ -162,7 +163,7 @@ func codeIn(text string) uint32 {
 
 // settle returns a transaction's result. The delivery goes on if that takes too long, or the caller hangs up.
 func (g *gateway) settle(ctx context.Context, tx types.Tx) (*results.ResultTx, error) {
-	d, err := g.outbox.post(tx, g.send)
+	d, err := g.outbox.post(tx)
 	if err != nil {
 		return nil, err
 	}

@@ -10,10 +10,10 @@ import (
 
 // What the gateway knows of the Cosmos SDK. The fields are those of cosmos.tx.v1beta1.
 const (
-	bodyField, authInfoField = 1, 2 // of TxRaw
-	timeoutHeightField       = 3    // of TxBody
-	signerInfosField         = 1    // of AuthInfo
-	publicKeyField           = 1    // of SignerInfo
+	bodyField, authInfoField      = 1, 2 // of TxRaw
+	timeoutHeightField            = 3    // of TxBody
+	signerInfosField              = 1    // of AuthInfo
+	publicKeyField, sequenceField = 1, 3 // of SignerInfo
 
 	simulatePath      = "/app/simulate"
 	sdkCodespace      = "sdk"
@@ -26,6 +26,8 @@ type terms struct {
 	isCosmos bool
 	// signers are public keys. Nil means that they are not known, since an account may leave its key out.
 	signers []string
+	// sequence is the first signer's.
+	sequence uint64
 	// lastHeight is the last that may order it, or zero if any may.
 	lastHeight format.Height
 }
@@ -40,11 +42,7 @@ func termsOf(tx []byte) terms {
 	if len(signerInfos) == 0 {
 		return terms{}
 	}
-	t := terms{isCosmos: true}
-	for _, value := range fieldsIn(bodies[len(bodies)-1], timeoutHeightField, protowire.VarintType) {
-		height, _ := protowire.ConsumeVarint(value)
-		t.lastHeight = format.Height(height)
-	}
+	t := terms{isCosmos: true, sequence: numberIn(signerInfos[0], sequenceField), lastHeight: format.Height(numberIn(bodies[len(bodies)-1], timeoutHeightField))}
 	for _, info := range signerInfos {
 		keys := messagesIn(info, publicKeyField)
 		if len(keys) != 1 {
@@ -60,6 +58,11 @@ func termsOf(tx []byte) terms {
 func (t terms) mayShareSigner(other terms) bool {
 	return t.signers == nil || other.signers == nil ||
 		slices.ContainsFunc(t.signers, func(key string) bool { return slices.Contains(other.signers, key) })
+}
+
+// precedes reports whether the other transaction is known to need this one first.
+func (t terms) precedes(other terms) bool {
+	return t.signers != nil && other.signers != nil && t.signers[0] == other.signers[0] && t.sequence < other.sequence
 }
 
 // fieldsIn returns the encoded values of one field, or none if the message is malformed.
@@ -83,4 +86,11 @@ func messagesIn(message []byte, number protowire.Number) [][]byte {
 		values[i], _ = protowire.ConsumeBytes(values[i])
 	}
 	return values
+}
+
+func numberIn(message []byte, number protowire.Number) (n uint64) {
+	for _, value := range fieldsIn(message, number, protowire.VarintType) {
+		n, _ = protowire.ConsumeVarint(value)
+	}
+	return n
 }

@@ -30,6 +30,7 @@ type delivery struct {
 	tx   types.Tx
 	hash string
 	terms
+	begun   bool                  // guarded by the outbox's lock
 	setback atomic.Pointer[error] // why the last attempt brought no receipt
 
 	done chan struct{} // closed when the fields below are set
@@ -40,19 +41,21 @@ type delivery struct {
 
 // An outbox has the transactions whose fate is awaited, and the results of the latest that ran.
 type outbox struct {
+	send func(*delivery) (*results.ResultTx, error)
+
 	mu      sync.Mutex
-	pending []*delivery                   // in the order of their arrival
+	pending []*delivery                   // in the order in which they must settle
 	settled *lru.Cache[string, *delivery] // by hash
 }
 
-func newOutbox() *outbox {
+func newOutbox(send func(*delivery) (*results.ResultTx, error)) *outbox {
 	settled, _ := lru.New[string, *delivery](keptResults) // fails only for no room at all
-	return &outbox{settled: settled}
+	return &outbox{send: send, settled: settled}
 }
 
-// post returns a transaction's delivery. If that is new, it has send called once every earlier one of the same signers is done.
+// post returns a transaction's delivery.
 // Bytes that have applied, or still may, are not sent again, or the rejection of their copy would pass for their fate.
-func (o *outbox) post(tx types.Tx, send func(*delivery) (*results.ResultTx, error)) (*delivery, error) {
+func (o *outbox) post(tx types.Tx) (*delivery, error) {
 	d := &delivery{tx: tx, hash: string(tx.Hash()), terms: termsOf(tx), done: make(chan struct{})}
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -65,21 +68,27 @@ func (o *outbox) post(tx types.Tx, send func(*delivery) (*results.ResultTx, erro
 	if len(o.pending) == maxPending {
 		return nil, errFull
 	}
-	var earlier []chan struct{}
-	for _, other := range o.pending {
-		if d.mayShareSigner(other.terms) {
-			earlier = append(earlier, other.done)
+	// Broadcasts over several connections can overtake each other.
+	at := slices.IndexFunc(o.pending, func(other *delivery) bool { return !other.begun && d.precedes(other.terms) })
+	if at < 0 {
+		at = len(o.pending)
+	}
+	o.pending = slices.Insert(o.pending, at, d)
+	o.dispatchLocked()
+	return d, nil
+}
+
+// dispatchLocked begins each delivery that has no earlier one of the same signers before it.
+func (o *outbox) dispatchLocked() {
+	for i, d := range o.pending {
+		if !d.begun && !slices.ContainsFunc(o.pending[:i], func(other *delivery) bool { return d.mayShareSigner(other.terms) }) {
+			d.begun = true
+			go func() {
+				d.result, d.err = o.send(d)
+				o.finish(d)
+			}()
 		}
 	}
-	o.pending = append(o.pending, d)
-	go func() {
-		for _, done := range earlier {
-			<-done
-		}
-		d.result, d.err = send(d)
-		o.finish(d)
-	}()
-	return d, nil
 }
 
 func (o *outbox) finish(d *delivery) {
@@ -93,6 +102,7 @@ func (o *outbox) finish(d *delivery) {
 		o.settled.Add(d.hash, d)
 	}
 	close(d.done)
+	o.dispatchLocked()
 }
 
 func (o *outbox) findLocked(hash string) (_ *delivery, pending bool) {

@@ -346,3 +346,14 @@ func TestWhatNoNodeAdmittedIsSentAgain(t *testing.T) {
 		c.lookUp(tx, "code 0")
 	})
 }
+
+func TestABroadcastThatWasOvertakenGoesFirst(t *testing.T) {
+	onChain(t, func(c *chain) {
+		var callers sync.WaitGroup
+		for _, sequence := range []int{0, 2, 1, 5, 4, 3} {
+			callers.Go(func() { c.broadcast(c.sign(payment{account: "alice", sequence: sequence}), "code 0") })
+			synctest.Wait()
+		}
+		callers.Wait()
+	})
+}
