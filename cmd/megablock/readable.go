@@ -74,7 +74,7 @@ func checkGrouping(args []string) error {
 		for start += len(args[i]) + 1; len(spans) > 0 && spans[0][0] < start; spans = spans[1:] {
 			own = append(own, line[spans[0][0]:spans[0][1]])
 		}
-		if comma := slices.Index(own, ","); inLeg && comma >= 0 && len(own) > comma+2 {
+		if comma := slices.Index(own, ","); inLeg && comma >= 0 && (comma > 1 || len(own) > comma+2) {
 			return fmt.Errorf("the argument %.80q ends one leg and holds another: quote whole legs, or single values", args[i])
 		}
 		if len(own) > 0 {

@@ -163,6 +163,9 @@ func TestAQuotedValueCannotAddALeg(t *testing.T) {
 	if _, err := wordsFor(g, []string{"ledger", "transfer", "@carol USD 999999, ledger transfer @bob", "USD", "5"}, nil); err == nil {
 		t.Error("a payee has become two payments")
 	}
+	if _, err := wordsFor(g, []string{"ledger", "transfer", "@carol USD 999, ledger", "transfer @carol USD", "1"}, nil); err == nil {
+		t.Error("a payee and an asset have become two payments")
+	}
 	for _, args := range [][]string{{"a b 1, c d 2"}, {"a b 1,", "c d 2, e f"}, {"a", "b", "1,c", "d"}, {"a", "b", `"one, two three"`}, {"a", "b", `"one`, `two, three four"`}} {
 		if _, err := wordsFor(g, args, nil); err != nil {
 			t.Error(err)
