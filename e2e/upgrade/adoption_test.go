@@ -252,7 +252,9 @@ func TestANetworkOfTheFormerReleaseAdoptsACharterAndLosesNothing(t *testing.T) {
 	}
 	Start(in.validators[:3]...)
 	for _, v := range in.validators[:3] {
-		Await(t, v.Name+" to prune", func() bool { return v.Status().GetOldestHeight() > uint64(newest.Start) })
+		v.WithoutFollowers(func() { // The new follower has yet to say that it is no archive.
+			Await(t, v.Name+" to prune", func() bool { return v.Status().GetOldestHeight() > uint64(newest.Start) })
+		})
 	}
 	Start(wiped, in.follower)
 	AwaitReady(wiped, in.follower)
