@@ -6,7 +6,7 @@ import { createServer, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setImmediate as idle } from "node:timers/promises";
-import { actingFor, Client, Key, leg, parseGenesis, Policy, Proposal, Unanswered } from "../src/index.js";
+import { actingFor, Address, Client, Key, leg, parseGenesis, Policy, Proposal, Unanswered } from "../src/index.js";
 import { Chain } from "../src/net/chain.js";
 import { Router } from "../src/net/router.js";
 import { ReferenceTurns } from "../src/queues.js";
@@ -50,8 +50,12 @@ test("a reference waits for its turn no longer than its timeout or its signal", 
 });
 
 test("a policy refuses a member that is no key", () => {
-  const bank = new Policy(2, [sponsor.address, customer.address]);
-  assert.throws(() => new Policy(2, [sponsor.address, bank.lock]), /is no key/);
+  const refuses = (member: Address) => assert.throws(() => new Policy(1, [member]), /is no key/);
+  refuses(new Address(new Policy(2, [sponsor.address, customer.address]).lock.bytes));
+  for (let seed = 3; seed < 67; seed++) { // Some of these locks are points of the curve's prime order.
+    const bank = new Policy(2, [sponsor.address, new Key(new Uint8Array(32).fill(seed)).address]);
+    [bank.lock, Address.parse(String(bank))].forEach(refuses);
+  }
 });
 
 test("a timeout may be of any length", async () => {

@@ -1,4 +1,5 @@
 import { ed25519 } from "@noble/curves/ed25519";
+import { bech32m } from "@scure/base";
 import { wellFormed } from "../errors.js";
 import { compare, decode, hash, hex, type Reader, tag, utf8, Writer, zeros } from "./bytes.js";
 import { type Path, readPath, writePath } from "./merkle.js";
@@ -11,10 +12,10 @@ const maxFeeds = 64;
 const maxPath = 10;
 
 /** Whether an address is a point of the curve's prime order, as every key is. So is one in sixteen of all others. */
-function isKey({ bytes }: Address): boolean {
+function isKey({ bytes, ofSeveralKeys }: Address): boolean {
   try {
     const point = ed25519.Point.fromHex(bytes);
-    return point.isTorsionFree() && !point.isSmallOrder();
+    return !ofSeveralKeys && point.isTorsionFree() && !point.isSmallOrder();
   } catch {
     return false;
   }
@@ -39,7 +40,12 @@ export class Policy {
 
   /** The address of a new account with these keys, and what the node leg `lock` takes to give them to an old one. */
   get lock(): Address {
-    return this.keys.length === 1 ? this.keys[0] : new Address(hash(tag("K"), this.encode()));
+    return this.keys.length === 1 ? this.keys[0] : new Address(hash(tag("K"), this.encode()), { ofSeveralKeys: true });
+  }
+
+  /** The lock as others should be given it: that of several keys is `mbp1…`, which nobody can take for a key. */
+  toString(): string {
+    return bech32m.encode(this.keys.length === 1 ? "mb" : "mbp", bech32m.toWords(this.lock.bytes));
   }
 }
 

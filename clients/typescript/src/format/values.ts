@@ -5,8 +5,16 @@ import { decode, equal, hex, Reader, unhex, utf8, Writer } from "./bytes.js";
 
 /** An account: a public key, or the hash of several. */
 export class Address {
-  constructor(readonly bytes: Uint8Array) {
+  readonly #ofSeveralKeys: boolean;
+
+  constructor(readonly bytes: Uint8Array, { ofSeveralKeys = false } = {}) {
     wellFormed(bytes.length === 32, "an address has 32 bytes");
+    this.#ofSeveralKeys = ofSeveralKeys;
+  }
+
+  /** Whether it is known to stand for several keys, which its bytes do not tell. */
+  get ofSeveralKeys(): boolean {
+    return this.#ofSeveralKeys;
   }
 
   /** Takes `mb1…` or `mbp1…`, whose checksum catches slips, or 64 hexadecimal digits. Either may follow an `@`. */
@@ -16,7 +24,7 @@ export class Address {
     const decoded = bech32m.decodeUnsafe(bare);
     const bytes = decoded && ["mb", "mbp"].includes(decoded.prefix) && bech32m.fromWordsUnsafe(decoded.words);
     wellFormed(bytes, `the address ${bare} fails its checksum`);
-    return new Address(bytes);
+    return new Address(bytes, { ofSeveralKeys: decoded.prefix === "mbp" });
   }
 
   get hex(): string {
