@@ -79,7 +79,7 @@ func (c *cli) queryCommand() *cobra.Command {
 			return nil, err
 		}
 		value := rawText(answer.Value)
-		if len(answer.Value) == 0 || isCall(s.Network(), question) {
+		if len(answer.Value) == 0 || isCall(s.spelling(ctx, args), question) {
 			value = s.accounts.valueText(answer.Value)
 		}
 		v := answerView{Height: answer.Height, Found: call || answer.Value != nil, Value: value, Verified: s.proof(answer.Certificate)}

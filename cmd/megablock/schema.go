@@ -176,7 +176,7 @@ type recentSchema struct {
 
 // recentSchema returns an application's schema, or nil if it has none or that cannot be fetched in time.
 func (s *session) recentSchema(ctx context.Context, application string) *client.Schema {
-	if application == "" || isABCI(s.Network(), application) {
+	if application == "" {
 		return nil
 	}
 	stored, _ := s.schemas.LoadOrStore(application, new(recentSchema))

@@ -356,7 +356,7 @@ func (s *session) readWords(ctx context.Context, args []string) ([]string, error
 			return nil, err
 		}
 	}
-	return wordsFor(s.Network(), args, os.Stdin)
+	return wordsFor(s.spelling(ctx, args), args, os.Stdin)
 }
 
 func (s *session) checkApplication(ctx context.Context, name string) error {

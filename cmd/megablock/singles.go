@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"slices"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 )
 
@@ -16,4 +18,24 @@ func withCalls(g *genesis.Genesis, application string, hasSchema func() bool) *g
 	calling.Applications = slices.Clone(g.Applications)
 	calling.Applications[part].SinglesOnly = false
 	return &calling
+}
+
+// spelling is [withCalls] for the application that a command's arguments begin with. What is signed must not depend on
+// one node's word or speed. So a node is asked only about a leg of several words, which no ABCI application takes.
+func (s *session) spelling(ctx context.Context, args []string) *genesis.Genesis {
+	leg, _ := cutActors(words(args))
+	if len(leg) == 0 || s.Client == nil {
+		return s.Network()
+	}
+	return withCalls(s.Network(), leg[0], func() bool {
+		return slices.ContainsFunc(s.Charters(), func(c *genesis.Charter) bool {
+			part := c.Part(leg[0])
+			return part >= 0 && c.Applications[part].Schema != format.Hash{}
+		}) || len(leg) > 2 && len(args) != 2 && s.hasSchema(ctx, leg[0])
+	})
+}
+
+func (s *session) hasSchema(ctx context.Context, application string) bool {
+	found, _ := s.fetchSchema(ctx, application)
+	return found != nil
 }
