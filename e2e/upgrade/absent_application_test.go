@@ -1,12 +1,17 @@
 package upgrade
 
 import (
+	"strings"
 	"testing"
 
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/node/config"
 )
+
+func awaitWarning(v *Node, text string) {
+	Await(v.T, "the warning: "+text, func() bool { return strings.Contains(strings.Join(v.Status().GetWarnings(), "\n"), text) })
+}
 
 func loneCounter(t *testing.T) *Node {
 	n := NewNetworkOf(t, append(BuiltIn("ledger"), genesis.Application{Name: "counter"}), 1)
@@ -43,6 +48,16 @@ func TestAHaltEndsWithoutASuspendedApplicationAndSaysSo(t *testing.T) {
 	haltWithoutCounter(v)
 	WantText(t, v.Process.AwaitExit(t), "exit status 1")
 	WantText(t, v.Logs(), "counter is suspended and down")
+}
+
+func TestTheStatusNamesTheApplicationThatAHaltWaitsFor(t *testing.T) {
+	v := loneCounter(t)
+	v.ServeCounter(Self(t))
+	Start(v)
+	_, err := v.Client.Submit(Patient(t), AddSeven)
+	Check(t, err)
+	haltWithoutCounter(v)
+	awaitWarning(v, "the halt waits for counter")
 }
 
 func TestANodeIsReadyWithoutASuspendedApplicationThatHasNeverRun(t *testing.T) {

@@ -352,7 +352,10 @@ func TestANodeStartsWithAnApplicationThatIsYetToBeAdded(t *testing.T) {
 	v.Configure(func(c *config.Config) {
 		c.Applications = map[string]config.Application{"legder": {Command: []string{Self(t)}}}
 	})
-	RunFailing(t, "correct it to ledger", "start", "--home", string(v.Home))
+	Start(v)
+	AwaitReady(v)
+	awaitWarning(v, "correct it to ledger")
+	StopCleanly(v)
 	v.Configure(func(c *config.Config) { c.Applications = nil })
 	v.ServeCounter(Self(t))
 	Start(v)

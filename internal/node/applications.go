@@ -52,7 +52,8 @@ func (s *settings) link(name string, options Options) (protocol.Endpoint, *super
 		return protocol.Endpoint{Address: "unix:" + s.home.Path(path)}, nil, nil
 	}
 	if app.Address != "" {
-		return protocol.Endpoint{Address: app.Address, Key: s.nodeKey, Peer: app.Key}, nil, nil
+		succession, err := loadSuccession(s.home)
+		return protocol.Endpoint{Address: app.Address, Key: s.nodeKey, Peer: app.Key, Succession: succession}, nil, err
 	}
 	command := app.Command
 	if len(command) == 0 {
@@ -215,6 +216,25 @@ func (n *node) startApplication(part format.Part, name string) (*protocol.Client
 	client.Terms = &protocol.Terms{Book: n.book, Part: part}
 	n.children.keep(name, process, strings.TrimPrefix(endpoint.Address, "unix:"))
 	return client, nil
+}
+
+// applicationWarnings is what the status says of a halt that waits, and of sections that may be slips.
+func (n *node) applicationWarnings() (warnings []string) {
+	network := n.book.Network()
+	for _, app := range network.Applications {
+		if verb, awaited := n.children.awaited.Load(app.Name); awaited {
+			warnings = append(warnings, fmt.Sprintf("the halt waits for %s to %s the halt height: if that lasts, see logs/%[1]s.log, and 'If a node does not halt cleanly' in docs/run/operations.md", app.Name, verb))
+		}
+	}
+	for _, name := range n.awaited() {
+		_, added := network.Part(name)
+		for _, app := range network.Applications {
+			if _, configured := n.config.Applications[app.Name]; !added && !configured && resembles(name, app.Name) {
+				warnings = append(warnings, fmt.Sprintf("config.toml has [applications.%s], but the network has no such application: correct it to %s, unless the council is to add it", name, app.Name))
+			}
+		}
+	}
+	return warnings
 }
 
 // WithApplication calls use with one application of a stopped node, which it

@@ -113,6 +113,9 @@ func (s *settings) nextKeys() (keys []string) {
 // promoteKeys moves the waiting keys over the node's, and so destroys those. The node key, which must be the
 // entry's, goes first: see [settings.finishPromotion].
 func (s *settings) promoteKeys(entry genesis.Validator) error {
+	if err := s.nameSuccessor(); err != nil {
+		return err
+	}
 	if err := moveKey(s.home.Successor().NodeKeyFile(), s.home.NodeKeyFile()); err != nil {
 		return err
 	}
