@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/durable"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh/blame"
 )
@@ -81,10 +83,21 @@ func openEvidence(fs vfs.FS, dir string, rosters *rosters, record *blame.Record,
 		}
 		if saved := new(Equivocation); json.Unmarshal(data, saved) == nil {
 			saved.Validator = validator
+			e.place(saved)
 			e.caught = append(e.caught, *saved)
 		}
 	}
 	return e, nil
+}
+
+// place takes an offence's position from a half of its proof that verifies, since the rest of its file may be damaged.
+func (e *evidence) place(offence *Equivocation) {
+	for _, half := range offence.Proof {
+		at := wire.PositionOf(half.Message)
+		if key := e.at(at.Height).members[offence.Validator].ConsensusKey; ed25519.Verify(key[:], half.Message, half.Signature) {
+			offence.Height, offence.Round, offence.Step = at.Height, at.Round, at.Step.String()
+		}
+	}
 }
 
 // path returns the file of a validator's last key that was caught.

@@ -123,7 +123,6 @@ func TestAnEquivocatorCannotHaveItsFirstStatementForgotten(t *testing.T) {
 }
 
 func TestADamagedProofOfEquivocationShowsNoOtherHeight(t *testing.T) {
-	bug := knownbug.Expect(t, "a proof's file has no checksum")
 	r, disk := newRoster(testGenesis(1, 1)), vfs.NewMem()
 	path := must.Get(openEvidence(disk, "evidence", r.rosters, nil, nil, nil)).path(1)
 	vote := func(block signer.Block) Signed {
@@ -132,6 +131,6 @@ func TestADamagedProofOfEquivocationShowsNoOtherHeight(t *testing.T) {
 	damaged := Equivocation{Validator: 1, Height: 7, Step: "prevote", Proof: [2]Signed{vote(signer.Block{}), vote(signer.Block{Parts: 1})}}
 	check(t, durable.ReplaceFile(disk, path, must.Get(json.Marshal(damaged))))
 	if caught := must.Get(openEvidence(disk, "evidence", r.rosters, nil, nil, nil)).list(); len(caught) != 1 || caught[0].Height != 5 {
-		bug.Errorf("it shows %d offences, and not the one at height 5", len(caught))
+		t.Errorf("it shows %d offences, and not the one at height 5", len(caught))
 	}
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"time"
 
+	"github.com/cometbft/cometbft/libs/protoio"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
@@ -16,6 +17,21 @@ func SignBytes(chainID string, s signer.Statement) []byte {
 		return types.ProposalSignBytes(chainID, ToProposal(s).ToProto())
 	}
 	return types.VoteSignBytes(chainID, ToVote(s).ToProto())
+}
+
+// PositionOf returns the position in what [SignBytes] has made. For other bytes it means nothing.
+func PositionOf(signed []byte) signer.Position {
+	var vote cmtproto.CanonicalVote
+	if protoio.UnmarshalDelimited(signed, &vote) != nil || vote.Type == cmtproto.ProposalType {
+		var proposal cmtproto.CanonicalProposal
+		_ = protoio.UnmarshalDelimited(signed, &proposal)
+		return signer.Position{Height: format.Height(proposal.Height), Round: int(proposal.Round), Step: signer.Propose}
+	}
+	at := signer.Position{Height: format.Height(vote.Height), Round: int(vote.Round), Step: signer.Prevote}
+	if vote.Type == cmtproto.PrecommitType {
+		at.Step = signer.Precommit
+	}
+	return at
 }
 
 // ToProposal translates a proposal for CometBFT.
