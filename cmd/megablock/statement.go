@@ -121,7 +121,9 @@ func (c *cli) statement(ctx context.Context, s *session, name string, f statemen
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
-	statement.Reach(ctx, chain, s.floor)
+	if err := statement.CheckRecent(ctx, chain, s.floor); err != nil {
+		c.warn("%v", err)
+	}
 	units := units{}
 	for _, b := range statement.Balances {
 		units[b.Asset], err = chain.unitOf(ctx, b.Asset)

@@ -168,16 +168,18 @@ func (s *Statement) reconcile(ctx context.Context, chain Chain, g *genesis.Genes
 	return nil
 }
 
-// Reach doubts a statement whose period has no end, unless the account has not moved between the index's last height and a later one.
-func (s *Statement) Reach(ctx context.Context, chain Chain, height format.Height) {
+// CheckRecent fails if the period has no end, and the account may have moved between the index's last height and a later one.
+// The statement is still right for the times that it covers.
+func (s *Statement) CheckRecent(ctx context.Context, chain Chain, height format.Height) error {
 	if !s.period.Until.IsZero() || height <= s.Last {
-		return
+		return nil
 	}
 	if moved, err := s.movedBy(ctx, chain, height); err != nil {
-		s.Doubt(fmt.Errorf("the index ends at height %d, and what the account did up to height %d cannot be read: %w", s.Last, height, err))
+		return fmt.Errorf("the index ends at height %d, and what the account did up to height %d cannot be read: %w", s.Last, height, err)
 	} else if moved {
-		s.Doubt(fmt.Errorf("the index ends at height %d, and by height %d the account had moved again: run 'megablock index --once'", s.Last, height))
+		return fmt.Errorf("the index ends at height %d, and by height %d the account had moved again: run 'megablock index --once'", s.Last, height)
 	}
+	return nil
 }
 
 // movedBy compares the proven balances. Only the account's history can show an asset that is new to it.

@@ -56,8 +56,8 @@ func TestAStatementIsReconciledOnlyForAPeriodThatTheIndexHas(t *testing.T) {
 	}
 	for usd := range uint64(2) {
 		s := must.Get(quietIndex(t, 1).Statement(t.Context(), balanceChain{}, new(genesis.Genesis), payee, Period{}))
-		if s.Reach(t.Context(), balanceChain{usd: usd}, 20); (s.Unreconciled == nil) != (usd == 0) {
-			t.Errorf("after a payment of %d that the index lacks: %v", usd, s.Unreconciled)
+		if err := s.CheckRecent(t.Context(), balanceChain{usd: usd}, 20); (err == nil) != (usd == 0) {
+			t.Errorf("after a payment of %d that the index lacks: %v", usd, err)
 		}
 	}
 }
@@ -79,10 +79,10 @@ func (bondChain) History(context.Context, client.HistoryQuery, client.ReadOption
 }
 
 func TestAStatementNoticesAnAssetThatCameAfterItsIndex(t *testing.T) {
-	for seen, reconciled := range map[format.Height]bool{14: true, 15: false} {
+	for seen, recent := range map[format.Height]bool{14: true, 15: false} {
 		s := must.Get(quietIndex(t, 1).Statement(t.Context(), bondChain{}, new(genesis.Genesis), payee, Period{}))
-		if s.Reach(t.Context(), bondChain{}, seen); (s.Unreconciled == nil) != reconciled {
-			t.Errorf("if the home has seen height %d: %v", seen, s.Unreconciled)
+		if err := s.CheckRecent(t.Context(), bondChain{}, seen); (err == nil) != recent {
+			t.Errorf("if the home has seen height %d: %v", seen, err)
 		}
 	}
 }
