@@ -71,6 +71,12 @@ func TestANewArchiveFillsItselfFromAnOldOne(t *testing.T) {
 	if s := second.Status(); s.GetOldestHeight() <= uint64(last) || s.GetReady() {
 		t.Fatalf("no running node had the payments, and it says: %v", s)
 	}
+	fresh := &Books{Network: n}
+	fresh.Pay(n.Client)
+	for _, e := range fresh.Entries {
+		Await(t, "a new receipt on the waiting archive", func() bool { return second.StateOf(e.ID) == apiv1.Fate_STATE_FINAL })
+	}
+	b.Entries = append(b.Entries, fresh.Entries...)
 	Start(old)
 	Await(t, "the gap to close", func() bool { return second.Status().GetOldestHeight() == 1 })
 	AwaitReady(second)

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/internal/base/durable"
 )
 
 // A Sequence commits a database's batches so that the loss of any but the newest shows.
@@ -80,10 +82,8 @@ func (s *Sequence) Last() uint64 {
 // pinName stands in a note for the batches, as a manifest's name does for its bytes.
 const pinName = "batches"
 
-// Pin notes beside a database that its batches up to a number are synced, so that [CheckWhole] fails without them.
+// Pin durably notes beside a database that its batches up to a number are synced, so that [CheckWhole] fails without them.
 // Pebble takes damage to its newest log for a torn end, and deletes all that follows.
-//
-// It does not wait for the disk. A power loss may bring back an earlier note, which is true too.
 func (s *Sequence) Pin(fs vfs.FS, dir string, synced uint64) error {
 	s.pinning.Lock()
 	defer s.pinning.Unlock()
@@ -103,10 +103,11 @@ func (s *Sequence) Pin(fs vfs.FS, dir string, synced uint64) error {
 			err = note.Close()
 		}
 	}
-	if err == nil {
-		s.pinned = synced
+	if err != nil {
+		return err
 	}
-	return err
+	s.pinned = synced
+	return durable.SyncDir(fs, dir)
 }
 
 // pinned returns the number that [Sequence.Pin] has noted, or zero.

@@ -10,7 +10,8 @@
 A store with fewer batches does not open, and deletes nothing. Its error names the file to remove in order to go on without them.
 An `archive/` that was put back whole has its own note, so it is also refused if it ends below `state/` (`TestAnArchiveThatIsOlderThanItsStateDoesNotOpen`).
 
-**Cost.** A rename for each claim and save. A validator with such damage after a clean stop now needs its operator, where it used to catch up.
-The note is not synced, so damage that follows a power loss can still take the last seconds unnoticed.
+**Cost.** A rename and a sync of the directory for each claim and save. A validator with such damage after a clean stop now needs its operator, where it used to catch up.
+
+**Tried first.** A note that was not synced. After a power loss and damage, Pebble then deleted the log before the store refused, which `TestNoDamageToAFileCostsTheStoreASoundOneOrGivesAWrongValue` showed.
 
 **Tests.** `TestNoDamageTakesWhatAnArchiveHasClaimedToHold` and `TestAnArchiveDoesNotOpenWithoutTheHeightsInItsNewestLog`.
