@@ -84,6 +84,13 @@ groups:
         annotations:
           summary: 'History cannot be pruned until an archive has it, and the disk is filling. The archive: {{ $labels.archive }}.'
 
+      - alert: MegablockBackfillStuck
+        expr: megablock_catchup_backfill_heights > 0 and delta(megablock_catchup_backfill_heights[2m]) >= 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Older history is missing and does not arrive. Empty no other disk, and see 'megablock status'.
+
       - alert: MegablockDiskLow
         expr: megablock_disks_low > 0
         labels: { severity: critical }

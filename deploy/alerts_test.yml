@@ -40,6 +40,8 @@ tests:
       - { series: 'up{job="other"}', values: 0x60 }
       - { series: 'megablock_execute_height{instance="d"}', values: 0+10x10 100x50 }
       - { series: 'megablock_api_voting{instance="e"}', values: 1x10 0x50 }
+      - { series: 'megablock_catchup_backfill_heights{instance="stuck"}', values: 0x10 900x50 }
+      - { series: 'megablock_catchup_backfill_heights{instance="gaining"}', values: 0x10 900-5x50 }
       - { series: 'megablock_disks_low{instance="low"}', values: 0x10 1x50 }
       - { series: 'megablock_reload_failing{instance="stale"}', values: 0x10 1x50 }
       - { series: 'megablock_api_ready{instance="f"}', values: 1x10 0x50 }
@@ -76,6 +78,7 @@ tests:
           - { value: 1, labels: '{alertname="MegablockSplit", instance="k"}' }
           - { value: 1, labels: '{alertname="MegablockStateFilling", instance="nearly"}' }
           - { value: 1, labels: '{alertname="MegablockStateFilling", instance="soon"}' }
+          - { value: 1, labels: '{alertname="MegablockBackfillStuck", instance="stuck"}' }
           - { value: 1, labels: '{alertname="MegablockDiskLow", instance="low"}' }
           - { value: 1, labels: '{alertname="MegablockReloadFailing", instance="stale"}' }
           - { value: 1, labels: '{alertname="MegablockDissent", instance="b"}' }

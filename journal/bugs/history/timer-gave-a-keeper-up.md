@@ -8,7 +8,7 @@
 **Cause.** A validator listed an archive's heights only while that was connected. Elsewhere silence or a timer passed for "no", and the operator had no way to say so.
 
 **Fix.** The timers are gone. An archive's copies wait for every peer that lists the height or has yet to answer. A validator tells an archive that an absent one may have all below its own heights.
-A validator's backfill stays open while an absent validator or archive may have a wanted height. `status` names the peer, and `history.written_off` ends the wait for it.
+A validator's backfill stays open while an absent validator or archive may have a wanted height. `MegablockBackfillStuck` fires, `status` names the peer, and `history.written_off` ends the wait for it.
 An archive's copy no longer passes a height over a read error of the disk.
 
 **Cost.** A dead or lying validator, or one that does not list the archive, keeps a late archive unready until its operator writes that peer off. The same holds for `status --wait` on a validator that misses heights.
