@@ -48,7 +48,7 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
       expect(c.validators.map(({ v }) => v).join() === roster && c.validators.every(({ v, operator }) => !/[^0]/.test(operator) || operator === nodes[v.split(" ")[0]].operator), "charter", "a charter has other validators or operators than the homes", e);
       charters.set((newest = c.hash), { ...c, announced: m.height });
     }
-    if (!certificate && e.reply.links && !Number(e.request.minHeight)) return; // A node that is not current gives only links.
+    if (!certificate && e.reply.links && !Number(e.request.minHeight) && !Number(height) && !head && !nodeHashes) return; // A node that is not current gives only links.
     const hashes = W.hex(W.b64(nodeHashes)), root = rootOf(certified(certificate, height, e));
     W.need(newest === genesisHash ? W.b64(head).length > 65 && root === W.hex(W.H(W.b64(head))) : hashes.slice(64) === newest && root === W.nodeRoot(hashes.slice(0, 64), newest), "the node's root is not that of the last link");
     count("node_roots_proven");
