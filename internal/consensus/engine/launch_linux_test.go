@@ -3,6 +3,8 @@ package engine
 import (
 	"os"
 	"testing"
+
+	"tidewater.example/megablock/internal/base/must"
 )
 
 func TestAServiceFindsTheMemoThatAShellHasLeftOnce(t *testing.T) {
@@ -24,10 +26,17 @@ func TestAServiceFindsTheMemoThatAShellHasLeftOnce(t *testing.T) {
 		t.Error("a later start is told too that the key has never signed")
 	}
 	service := os.Getenv("RUNTIME_DIRECTORY")
-	check(t, MemoFor(signerDir).Write([]byte("older")))
-	t.Setenv("RUNTIME_DIRECTORY", "")
-	check(t, MemoFor(signerDir).Write([]byte("newer")))
-	if t.Setenv("RUNTIME_DIRECTORY", service); string(MemoFor(signerDir).Read()) != "newer" {
-		t.Error("the service knows nothing of what was signed in a start by hand")
+	for _, byHand := range []uint64{0, 4, 6} {
+		for _, memo := range []struct {
+			dir    string
+			height uint64
+		}{{service, 5}, {"", byHand}} {
+			t.Setenv("RUNTIME_DIRECTORY", memo.dir)
+			must.Get(reminder{Last: fixedPosition{Height: memo.height}}.write(MemoFor(signerDir)))
+		}
+		t.Setenv("RUNTIME_DIRECTORY", service)
+		if kept := reachOf(MemoFor(signerDir).Read()).Height; uint64(kept) != max(5, byHand) {
+			t.Errorf("of its own memo of height 5 and a shell's of %d, the service keeps that of %d", byHand, kept)
+		}
 	}
 }

@@ -8,7 +8,7 @@
 
 **Fix.** `init` also leaves the note in `/dev/shm`, and a start moves whatever memo it finds there to its own place. So that note serves once.
 A mark on the disk with the boot's ID was rejected: a restored image would bring it back, and a container's restart keeps the ID.
-At first a service kept its own memo if it had one. That is always the older, and a model-run test so hid a rollback from it (keys-1).
+At first a service kept its own memo if it had one. A model-run test so hid a rollback from it (keys-1). Then it always took the other, which made an upgrade a reboot, since the release before had left `init`'s note there (keys-7). It now keeps the later.
 
 **Cost.** None. A launch after a real reboot, or after an `init` by another user, still needs five sixths.
 
