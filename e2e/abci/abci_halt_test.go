@@ -77,10 +77,12 @@ func TestAnApplicationThatIsStartedToShowWhatItHasSavedDoesNotSaveAgain(t *testi
 
 // The application marks its files as open until it stops in good order, which it does with status 1.
 func TestTheCheckOfWhatAnApplicationHasSavedLeavesItsFilesAsItLeftThem(t *testing.T) {
-	v, exit := haltBeside(t, slices.Insert(abciProgram{PersistEvery: 1}.command(t), 3, "sh", "-c", `trap : TERM; touch "$0"; "$@"; rm "$0"; exit 1`, "$ABCI_DATA/open"))
+	v, exit := haltBeside(t, slices.Insert(abciProgram{PersistEvery: 1}.command(t), 3, "sh", "-c", `trap : TERM; touch "$0" "$0.ran"; "$@"; rm "$0"; exit 1`, "$ABCI_DATA/open"))
 	WantText(t, exit, "exit status 0")
-	if _, err := os.Stat(filepath.Join(v.KVDir(), "state/open")); err == nil {
-		t.Error("its files are marked as open")
+	mark := filepath.Join(v.KVDir(), "state/open")
+	Check(t, os.Remove(mark+".ran"))
+	if _, err := os.Stat(mark); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("its files are marked as open: %v", err)
 	}
 }
 

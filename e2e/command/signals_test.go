@@ -105,8 +105,8 @@ func TestANodeThatCrashesEndsWhileNobodyReadsItsLog(t *testing.T) {
 	Check(t, cmd.Start())
 	v.AwaitHeight(2)
 	Check(t, cmd.Process.Signal(syscall.SIGABRT))
-	kill := time.AfterFunc(NeverLimit, func() { _ = cmd.Process.Kill() })
+	kill := time.AfterFunc(5*time.Second, func() { _ = cmd.Process.Kill() })
 	if err := cmd.Wait(); !kill.Stop() {
-		t.Errorf("it was still there after %v, and ended with: %v", NeverLimit, err)
+		t.Errorf("it was still there after 5 s, and ended with: %v", err)
 	}
 }
