@@ -97,7 +97,10 @@ func TestARemovedMembersFollowerSubmitsNothing(t *testing.T) {
 	Check(t, err)
 	admit(v, "another")
 	Await(t, "the member to be removed", func() bool { return fetchGenesis(v, "bank") == http.StatusUnauthorized })
-	Await(t, "its follower to lose its seat", func() bool { return seated(v) == 0 })
+	// A seat that is not renewed lasts 4 s, however slow the machine is.
+	if unseated := func() bool { return seated(v) == 0 }; !Within(10*time.Second, unseated) && !unseated() {
+		t.Fatal("its follower still has a seat 10 s later")
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	if receipt, err := c.Submit(ctx, Tip()); err == nil {
