@@ -82,8 +82,21 @@ func hasAnchor(page, anchor string) bool {
 	})
 }
 
+func splitReadme(t *testing.T) (manual, knownIssues string) {
+	manual, knownIssues, _ = strings.Cut(ReadFile(t, "../../README.md"), "\n## Known issues\n")
+	return manual, knownIssues
+}
+
 func TestTheReadmeStaysShort(t *testing.T) {
-	if size := len(ReadFile(t, "../../README.md")); size > 8000 {
-		t.Errorf("README.md has %d bytes, and may have 8,000: move details into docs/", size)
+	if manual, rest := splitReadme(t); len(manual) > 8000 || heading.MatchString(rest) {
+		t.Errorf("README.md has %d bytes before its known issues, which must come last, and may have 8,000: move details into docs/", len(manual))
+	}
+}
+
+func TestTheReadmeGivesEachOpenBugALine(t *testing.T) {
+	_, listed := splitReadme(t)
+	open, _, _ := strings.Cut(ReadFile(t, "../../docs/known-issues.md"), "\n## Limits\n")
+	if lines, bugs := strings.Count(listed, "\n- "), strings.Count(open, "\n- "); lines != bugs {
+		t.Errorf("README.md lists %d open bugs, and docs/known-issues.md %d", lines, bugs)
 	}
 }
