@@ -112,6 +112,9 @@ func (c *cli) amend(ctx context.Context, s *session, f amendFlags, args []string
 		}
 	}
 	motion, err := s.readMotion(motionWords(args))
+	if err == nil && !f.force {
+		err = s.accounts.checkGovernors(motionWords(args))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -237,7 +240,7 @@ func calls(motion []format.Leg) (texts []string) {
 		values, _ := format.ParseValues(rest)
 		for _, value := range values {
 			word := value.String()
-			if value.Kind == format.KindAddress && !value.Address().IsKey() { // see [accounts.checkOffices]
+			if value.Kind == format.KindAddress {
 				word = "@" + value.Address().Checksummed()
 			}
 			text += " " + word

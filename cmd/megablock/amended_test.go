@@ -157,3 +157,16 @@ func (d desk) installKV() {
 	d.chain.Offer(d.chain.Sign(0, d.chain.Height()+1, client.Vote(1, install)...))
 	d.chain.Commit(apitest.Plan{})
 }
+
+// That node could show a new home any past height.
+func TestAReadOfTheNewestStateDoesNotRestOnOneValidator(t *testing.T) {
+	d := newDesk(t)
+	for _, node := range d.nodes[1:] {
+		node.Stop()
+	}
+	for _, line := range []string{"query notes note a", "history @alice"} {
+		d.want(1, "", line+" --timeout 500ms")
+		d.want(0, "", line+" --timeout 10m --node "+d.nodes[0].URL)
+	}
+	d.want(0, "", "query --timeout 10m --height 2 notes note a")
+}

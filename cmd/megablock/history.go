@@ -36,8 +36,11 @@ Each entry is verified. That none is left out is one node's word.`,
 		if err != nil {
 			return nil, err
 		}
+		if _, err := s.Sync(ctx); err != nil {
+			return nil, err
+		}
 		if f.follow {
-			return nil, c.followHistory(ctx, s, q)
+			return nil, c.followHistory(s, q)
 		}
 		return s.listHistory(ctx, q, f.limit)
 	})
@@ -80,11 +83,8 @@ func (s *session) listHistory(ctx context.Context, q client.HistoryQuery, limit 
 	return v, nil
 }
 
-// followHistory allows only its start the time of one question.
-func (c *cli) followHistory(starting context.Context, s *session, q client.HistoryQuery) error {
-	if _, err := s.Sync(starting); err != nil {
-		return err
-	}
+// followHistory goes on beyond --timeout.
+func (c *cli) followHistory(s *session, q client.HistoryQuery) error {
 	if q.NewestFirst {
 		q.Cursor.Height = s.Height() + 1
 	}

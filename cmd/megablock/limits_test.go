@@ -27,14 +27,3 @@ func TestAnAccountOfSeveralKeysJoinsNoOtherUnderAKeysPrefix(t *testing.T) {
 		bug.Errorf("it has made an account for which nobody can sign")
 	}
 }
-
-func TestNoSlipInAStrangersAddressBecomesTheCouncil(t *testing.T) {
-	bug := knownbug.Expect(t, "amend misses one slip in sixteen in the hexadecimal address of a key that the home does not know")
-	slip := addressOf("board")
-	for slip[0]++; !slip.IsKey(); {
-		slip[0]++
-	}
-	if _, err := new(session).readMotion([]string{"set", "council", "@" + slip.String()}); err == nil && slip != addressOf("board") {
-		bug.Errorf("it takes %s for %s", slip, addressOf("board"))
-	}
-}

@@ -44,10 +44,14 @@ func (m *moment) String() string {
 
 func (*moment) Type() string { return "time" }
 
-// pin gives options the moment's height, if the flag was given.
+// pin gives options the moment's height, if the flag was given. For a read of the newest state it
+// learns the network's height, since one node could answer from any past one.
 func (m *moment) pin(ctx context.Context, s *session, options *client.ReadOptions) (err error) {
-	if m.time != nil {
+	switch {
+	case m.time != nil:
 		options.Height, err = s.HeightAt(ctx, *m.time, *options)
+	case options.Height == 0 && len(s.prober.urls) > 1:
+		_, err = s.Sync(ctx)
 	}
 	return err
 }

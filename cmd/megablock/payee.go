@@ -94,3 +94,13 @@ func (as accounts) checkOffices(words ...string) error {
 	}
 	return nil
 }
+
+// checkGovernors demands a checksum of the address that a motion makes the council, or an operator. Only they could correct a slip.
+func (as accounts) checkGovernors(words []string) error {
+	for i := 1; i < len(words); i++ {
+		if err := as.checkChecksummed(words[i]); err != nil && (words[i-1] == "council" || words[i-1] == "operator") {
+			return err
+		}
+	}
+	return nil
+}

@@ -239,3 +239,14 @@ func TestAnOperatorsAddressCannotBeMistypedHexadecimal(t *testing.T) {
 		}
 	}
 }
+
+func TestNoSlipInAStrangersAddressBecomesTheCouncil(t *testing.T) {
+	d, slip := newDeskOf(t, 1), addressOf("board")
+	for slip[0]++; !slip.IsKey(); {
+		slip[0]++
+	}
+	for _, call := range []string{"set council @", "validator " + d.chain.Genesis.Validators[0].Name + " operator @"} {
+		d.want(1, "no checksum", "amend --timeout 10m "+call+slip.String())
+		d.want(0, addressOf("board").Checksummed(), "amend --timeout 10m --json "+call+addressOf("board").Checksummed())
+	}
+}

@@ -306,7 +306,7 @@ func TestOperatorsAndACouncilApproveWithKeysThatStayOffline(t *testing.T) {
 	}
 	board := testnet.Key("", "")
 	for _, v := range c.operators {
-		approve(v.Name, v.Key(v.Home.OperatorKeyFile()), "--motion", "1", "set council @"+format.AddressOf(board).String())
+		approve(v.Name, v.Key(v.Home.OperatorKeyFile()), "--motion", "1", "set council @"+format.AddressOf(board).Checksummed())
 	}
 	c.awaitStart(c.AwaitCharter(func(c *genesis.Charter) bool { return c.Council == format.AddressOf(board) }))
 	RunFailing(t, "the council is an account", "amend", online, "--key", c.Nodes[0].Home.OperatorKeyFile(), "--motion", "2", "set row_price 1")
