@@ -44,7 +44,7 @@ func (l Laggard) String() string {
 			"or make history.await_archive false to delete them for good", l.Heights)
 	}
 	return fmt.Sprintf("history outgrows its retention by %d heights that archive %s lacks: bring that back, or take it off mesh.followers "+
-		"(a follower counts as an archive until it has connected)", l.Heights, l.Archive)
+		"(a follower counts as an archive until it has connected; restart one of an earlier release)", l.Heights, l.Archive)
 }
 
 func (c *claims) all() map[string]format.Height {

@@ -27,7 +27,7 @@ const archiveBatchBytes = 1 << 20
 
 var errStateLost = errors.New("state/ is missing or empty; stop the node and put back a copy of state/, however old, or else move the whole directory aside")
 
-var errArchiveOld = errors.New("stop the node and put back a copy of state/ that is no newer, or else move the whole directory aside to run all heights again")
+var errArchiveOld = errors.New("stop the node and put back a newer archive/, or a copy of state/ that is no newer")
 
 // An archive keeps every committed tree on disk. A node is written after its
 // children and a root after its nodes, so whatever a crash leaves is complete.
@@ -53,7 +53,7 @@ func openArchive(o Options) (*archive, error) {
 		o.halt(err)
 		o.Log.Error("the archive's disk has failed", "error", err)
 	}}
-	dir := o.FS.PathJoin(o.Dir, "archive")
+	dir := archiveDir(o)
 	a := &archive{fs: o.FS, dir: dir}
 	err := pebblefs.CheckWhole(dir, options)
 	if err == nil {
@@ -102,8 +102,23 @@ func (a *archive) checkReaches(saved state) error {
 	if root, err := a.get(nodeKey(saved.tree.Hash())); err != nil || root != nil {
 		return err
 	}
-	return fmt.Errorf("state/ is at height %d and archive/ ends at %d: %w", saved.height, newest, errArchiveOld)
+	note, err := pebblefs.PinNote(a.fs, a.dir)
+	if note == "" {
+		return err
+	}
+	return fmt.Errorf("state/ is at height %d and archive/ ends at %d: %w, or remove %s to go on without the heights between", saved.height, newest, errArchiveOld, note)
 }
+
+// leaveArchive lets any archive of an earlier run fall behind the state, and still open later.
+func leaveArchive(o Options) error {
+	note, err := pebblefs.PinNote(o.FS, archiveDir(o))
+	if note == "" {
+		return err
+	}
+	return o.FS.Remove(note)
+}
+
+func archiveDir(o Options) string { return o.FS.PathJoin(o.Dir, "archive") }
 
 // undoAbove forgets the heights above one. The next write makes that durable.
 func (a *archive) undoAbove(height format.Height) error {

@@ -62,6 +62,17 @@ func TestAnArchiveThatIsOlderThanItsStateDoesNotOpen(t *testing.T) {
 		must.Do(s.Close())
 	}
 	if !errors.Is(err, errArchiveOld) {
-		t.Errorf("it opens with %v", err)
+		t.Fatalf("it opens with %v", err)
+	}
+
+	t.Log("the operator accepts the hole, and later runs it for a while without its archive")
+	_, advice, _ := strings.Cut(err.Error(), "or remove ")
+	must.Do(fs.Remove(strings.Fields(advice)[0]))
+	run("accepted")
+	options.Archive = false
+	run("unarchived")
+	options.Archive = true
+	if err := checkHeight(open(t, options), 1, model{"key": "old"}); err != nil {
+		t.Error(err)
 	}
 }

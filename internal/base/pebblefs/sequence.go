@@ -87,7 +87,6 @@ const pinName = "batches"
 func (s *Sequence) Pin(fs vfs.FS, dir string, synced uint64) error {
 	s.pinning.Lock()
 	defer s.pinning.Unlock()
-	path := func(n uint64) string { return notePath(fs, fs.PathJoin(dir, pinName), int64(n)) }
 	old, err := s.pinned, error(nil)
 	if old == 0 {
 		old, err = pinned(fs, dir)
@@ -96,10 +95,10 @@ func (s *Sequence) Pin(fs vfs.FS, dir string, synced uint64) error {
 	case err != nil || synced <= old:
 		return err
 	case old > 0:
-		err = fs.Rename(path(old), path(synced))
+		err = fs.Rename(pinPath(fs, dir, old), pinPath(fs, dir, synced))
 	default:
 		var note vfs.File
-		if note, err = fs.Create(path(synced), vfs.WriteCategoryUnspecified); err == nil {
+		if note, err = fs.Create(pinPath(fs, dir, synced), vfs.WriteCategoryUnspecified); err == nil {
 			err = note.Close()
 		}
 	}
@@ -108,6 +107,19 @@ func (s *Sequence) Pin(fs vfs.FS, dir string, synced uint64) error {
 	}
 	s.pinned = synced
 	return durable.SyncDir(fs, dir)
+}
+
+// PinNote returns the file in which [Sequence.Pin] has noted a number, or "". To remove that accepts a database as it is.
+func PinNote(fs vfs.FS, dir string) (string, error) {
+	synced, err := pinned(fs, dir)
+	if synced == 0 {
+		return "", err
+	}
+	return pinPath(fs, dir, synced), err
+}
+
+func pinPath(fs vfs.FS, dir string, synced uint64) string {
+	return notePath(fs, fs.PathJoin(dir, pinName), int64(synced))
 }
 
 // pinned returns the number that [Sequence.Pin] has noted, or zero.
@@ -133,7 +145,7 @@ func CheckWhole(dir string, options *pebble.Options) error {
 	if err == nil && found.last < synced {
 		return fmt.Errorf("%w: %d writes were synced, and only %d can be read, as when the newest .log file is damaged or missing. "+
 			"Put that back, or remove %s to go on without the rest for good",
-			ErrDamaged, synced, found.last, notePath(options.FS, options.FS.PathJoin(dir, pinName), int64(synced)))
+			ErrDamaged, synced, found.last, pinPath(options.FS, dir, synced))
 	}
 	return err
 }

@@ -17,7 +17,7 @@ func (s *server) archivesFor(asker mesh.Peer) (archives []mesh.Peer, away bool) 
 	for _, follower := range s.history.OtherArchives(int(asker) - s.validators) {
 		if peer := mesh.Peer(s.validators + follower); s.network.Up(peer) {
 			archives = append(archives, peer)
-		} else {
+		} else if !s.writtenOff(peer) {
 			away = true
 		}
 	}

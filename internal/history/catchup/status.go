@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -53,6 +54,10 @@ func (s *Source) Status() Status {
 	details := []string{status.Detail, obstacle}
 	if status.Unclaimed = s.backfill.unclaimed.Load(); status.Unclaimed {
 		details = append(details, "too few validators have saved this archive's claim to the heights that it lacks")
+	}
+	if damaged := s.history.Damaged().Within(heights.From(s.history.First())); len(damaged) > 0 {
+		details = append(details, fmt.Sprintf("the disk has lost the transactions of %d heights from %d to %d: unless a peer supplies them, put back its batch files from a backup",
+			damaged.Count(), damaged[0].Base+1, damaged.Top().Last))
 	}
 	for _, laggard := range s.history.Laggards() {
 		details = append(details, laggard.String())

@@ -35,16 +35,22 @@ func (b *backfill) open(w plan.Wants) (open plan.Wants, failing []mesh.Peer) {
 	overdue := b.peers.overdue()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, peer := range slices.DeleteFunc(reach, b.writtenOff) {
+	for _, peer := range reach {
 		its, fails := b.planner.Open(w, peer)
+		if fails = fails || overdue[peer]; fails && b.writtenOff(peer) {
+			continue
+		}
 		for class := range its.Sets {
 			open.Sets[class] = open.Sets[class].Plus(its.Sets[class])
 		}
-		if !its.Empty() && (fails || overdue[peer]) {
+		if !its.Empty() && fails {
 			failing = append(failing, peer)
 		}
 	}
 	if !heard {
+		if _, others := b.peers.weigh(nil); others == 0 && !b.isFollower { // A sole validator has nobody more to hear.
+			w.Sets[plan.Blocks] = open.Sets[plan.Blocks]
+		}
 		open = w
 	}
 	return open, failing
@@ -88,6 +94,9 @@ func (b *backfill) left() (left format.Height, obstacle string) {
 		obstacle = "the disk has no room for the older history that awaits an archive, so empty no other disk: run the archive, or enlarge the disk"
 	case all.NoSpace && blocks:
 		obstacle = "an application is away, and the disk has no room for the older history that it may need: bring it back, or enlarge the disk"
+	case len(failing) > 0 && b.isFollower && b.source.config.Archive:
+		obstacle = b.peers.names(failing) + " may have older history and fails to supply it, so empty no other disk. A validator says so too while " +
+			"a follower in its mesh.followers is away that may be an archive: bring that back, or have it taken off. Otherwise, " + writeOffAdvice
 	case len(failing) > 0:
 		obstacle = b.peers.names(failing) + " may have older history and fails to supply it, so empty no other disk: " + writeOffAdvice
 	case all.Crowded && blocks:

@@ -16,6 +16,8 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/history/catchup/catchuptest"
+	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/lane/batchlog"
 )
 
@@ -91,4 +93,56 @@ func TestAnArchiveSkipsNoHeightThatItsOwnDiskFailsToRead(t *testing.T) {
 			t.Errorf("it has given up the heights to %d: %v", s.lost.Load(), err)
 		}
 	})
+}
+
+func TestASoleValidatorWaitsForNoHistoryThatNobodyHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := historytest.Genesis(1, 1, window)
+		chain, snapshot := historytest.NewChain(g), history.Snapshot{}
+		for chain.Height() < 2*window {
+			h := chain.Next(nil)
+			snapshot[h.Manifest.Height] = history.Past{Certificate: must.Get(certificate.Parse(h.Certificate)), Record: h.Record}
+		}
+		store, _ := catchuptest.OpenInMemory(t, g)
+		must.Do(store.Install(snapshot))
+		if status := New(Config{Genesis: g, Network: lonelyNetwork{}, History: store, Engine: newEngine()}).Status(); status.Backfill > 0 {
+			t.Errorf("its status is %+v", status)
+		}
+	})
+}
+
+func TestTheStatusNamesDamagedHeightsThatNoPeerHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, old, _ := behindSlowKeeper(t, Config{Archive: true}, 0, false)
+		config := old.config
+		config.Network = w.prunedWorld
+		s := New(config)
+		for _, h := range w.heights {
+			h.Write(t, s.history) // and its log has nothing
+		}
+		if s.readData(1) == nil {
+			t.Fatal("the first height is in a cache")
+		}
+		if runFor(t, s, time.Minute); !strings.Contains(s.Status().Detail, "lost the transactions of 1 heights from 1") {
+			t.Errorf("its status is %+v", s.Status())
+		}
+	})
+}
+
+func TestAValidatorSpeaksForAnAbsentArchiveUntilThatIsWrittenOff(t *testing.T) {
+	for _, writtenOff := range [][]string{nil, {"second"}} {
+		synctest.Test(t, func(t *testing.T) {
+			w, old, _ := behindSlowKeeper(t, Config{Snapshots: true, Followers: listOf(2), WrittenOff: writtenOff}, 0, false)
+			config := old.config
+			config.History = must.Get(history.Open(history.Config{Genesis: w.genesis, Dir: "/history", FS: vfs.NewMem(), Log: config.Log, Followers: config.Followers}))
+			defer config.History.Close()
+			config.Network = &scripted{w, soleKeeper + 2, time.Now(), keeperThat(isAway, 0, isAway)}
+			s := New(config)
+			defer s.replay.close()
+			must.Do(errors.Join(s.restore(t.Context()), s.history.Claim(0, 1)))
+			if listed := s.newServer().archived(t.Context(), soleKeeper+1); listed.Has(1) != (writtenOff == nil) {
+				t.Errorf("with %v written off it lists %v", writtenOff, listed)
+			}
+		})
+	}
 }
