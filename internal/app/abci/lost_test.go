@@ -15,29 +15,22 @@ import (
 func TestAnOldApplicationThatLosesItsFilesReturnsByItself(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
+	bug := knownbug.Expect(t, "an ABCI application that is older than its journal stays down if it loses its files")
 	p, dir := savingEvery(1), shortDir(t)
 	r, _ := startOld(t, p, dir)
-	want := r.info()
-	check(t, errors.Join(r.close(), os.RemoveAll(r.stateDir())))
-	r = p.start(t, dir)
-	if got := r.info(); got.Height != want.Height || got.Root != want.Root {
-		t.Fatalf("from its copy it comes back at height %d with %s, not at %d with %s", got.Height, got.Root, want.Height, want.Root)
+	want, away := r.info(), filepath.Join(shortDir(t), "state")
+	check(t, errors.Join(r.close(), os.Rename(r.stateDir(), away), os.RemoveAll(r.copyDir(r.copies[0]))))
+	p.settings = `{"snapshots": true}`
+	if a, err := Open(t.Context(), p.config(dir)); err != nil {
+		bug.Errorf("it does not start")
+	} else {
+		check(t, a.Close())
 	}
 
-	check(t, errors.Join(r.close(), os.RemoveAll(r.stateDir()), os.RemoveAll(r.copyDir(r.copies[0]))))
-	t.Run("without a copy or snapshots", func(t *testing.T) {
-		bug := knownbug.Expect(t, "an ABCI application without snapshots stays down if it loses its files and their copy")
-		if a, err := Open(t.Context(), p.config(dir)); err != nil {
-			bug.Errorf("it does not start")
-		} else {
-			check(t, a.Close())
-		}
-	})
-
-	check(t, os.RemoveAll(r.stateDir()))
-	p.settings = `{"snapshots": true}`
-	if r = p.start(t, dir); r.info().Height != 0 {
-		t.Errorf("it is at height %d, and so would import nothing", r.info().Height)
+	// The files were only out of reach, as on a disk that is mounted late. No cure may cost them their place.
+	check(t, errors.Join(os.RemoveAll(r.stateDir()), os.Rename(away, r.stateDir())))
+	if got := p.start(t, dir).info(); got.Height != want.Height || got.Root != want.Root {
+		t.Errorf("with its files it comes back at height %d with %s, not at %d with %s", got.Height, got.Root, want.Height, want.Root)
 	}
 }
 

@@ -100,13 +100,6 @@ func (a *Adapter) resume() error {
 	if err := errors.Join(err, savedErr, rulesErr); err != nil {
 		return a.unusable(err)
 	}
-	if lost, err := a.hasLostState(settled.number); err != nil {
-		return a.unusable(err)
-	} else if lost {
-		if atGenesis, err := a.replaceLostState(settled.number); atGenesis || err != nil {
-			return err
-		}
-	}
 	// New rules cannot run the earlier blocks again, so a replay after an upgrade needs the state as it is now.
 	if (spans.last().last < a.config.RulesFrom || uint64(rules) < a.config.Rules) && !slices.Contains(a.copies, settled.number) {
 		if err := a.beginCopy(); err != nil {
@@ -182,20 +175,14 @@ func (a *Adapter) giveBack(info *types.ResponseInfo, last int64) (start int64, _
 	if number != 0 {
 		return number, a.runAgain(number, last)
 	}
-	s, err := a.journalStart(last)
+	s, err := a.journal.kept()
 	if err != nil {
 		return 0, err
 	}
-	return int64(s.Height), a.rebuild(s, a.journal.keptChunk, last)
-}
-
-// journalStart returns the snapshot from which the journal would bring an application without state to a block.
-func (a *Adapter) journalStart(last int64) (*types.Snapshot, error) {
-	s, err := a.journal.kept()
 	if s == nil || s.Height > uint64(last) { // The second is left by an import that was cut short.
 		s = genesisSnapshot()
 	}
-	return s, err
+	return int64(s.Height), a.rebuild(s, a.journal.keptChunk, last)
 }
 
 // rebuild brings an application without state to a block of the journal, from a snapshot whose chunks are there too.
