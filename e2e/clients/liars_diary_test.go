@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -24,6 +25,7 @@ import (
 	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/node/testnet"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
@@ -47,7 +49,7 @@ func (s *swindler) serve(validator, elsewhere string) client.Endpoint {
 	_, service := apiv1connect.NewNodeServiceHandler(s)
 	url := serveLocally(s.real.T, func(w http.ResponseWriter, r *http.Request) {
 		if shown := r.Header.Get("Authorization"); shown != "Bearer "+token {
-			s.real.T.Errorf("an endpoint is shown the token %q", shown)
+			s.real.T.Errorf("an endpoint is shown the token %q by %s at %s", shown, r.UserAgent(), r.URL.Path)
 		}
 		if OneIn(50) {
 			http.Redirect(w, r, elsewhere+r.URL.Path, http.StatusTemporaryRedirect)
@@ -59,7 +61,9 @@ func (s *swindler) serve(validator, elsewhere string) client.Endpoint {
 }
 
 func serveLocally(t *testing.T, handler http.HandlerFunc) (url string) {
-	server := httptest.NewUnstartedServer(handler)
+	// A port that the kernel picks may have been another test's, whose clients still call it.
+	listener := must.Get(net.Listen("tcp", must.Get(testnet.LocalNodes(1))[0].API))
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()

@@ -11,3 +11,6 @@
 | checks-4 | Go's race detector can crash when timers of one fake clock are due at once on two threads. | The lanes' timers of zero last a nanosecond. Those of the survey in catch-up and of the client's session stay: a nanosecond in the first broke a test's exact time. |
 | checks-5 | `go test -short` takes ten minutes on two cores. | The README says so. |
 | checks-6, K122 | A tool that could not be installed only warned. A skipped subtest counted as passed. Two tests skipped if the product swallowed a failed sync. | The run fails without a tool, its summary lists skipped subtests, and those two tests fail. |
+
+`TestTheClientPaysOnceAndReadsTrulyAmongLiars` then failed once in a race stage: a liar got three calls without its token, before any client had sent it a read.
+Its clients know those URLs only with a token, so the caller was probably another process, which still knew the port. That is inferred. The liars now listen on reserved ports, and the failure names the caller.
