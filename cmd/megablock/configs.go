@@ -17,15 +17,15 @@ import (
 
 // checkConfig reads an application's config as its program will, if that is this one. Nothing can correct it later.
 func checkConfig(section genesis.Application, adapted bool) error {
+	app, builtIn := apps.Lookup(section.Name)
+	if !builtIn && !adapted {
+		return nil
+	}
 	if err := checkKeysDiffer(section.Config); err != nil {
 		return fmt.Errorf("the config of %s: %w", section.Name, err)
 	}
 	if adapted {
 		return abci.CheckConfig(section)
-	}
-	app, builtIn := apps.Lookup(section.Name)
-	if !builtIn {
-		return nil
 	}
 	host, err := appkit.Open(app, appkit.Options{Genesis: &genesis.Genesis{Applications: []genesis.Application{section}}, Accounts: []format.Address{{1}}, Keep: 1})
 	if err != nil {

@@ -51,3 +51,8 @@ func TestAmendChecksTheConfigOfABuiltInApplication(t *testing.T) {
 		t.Errorf("amend says %q", got)
 	}
 }
+
+func TestTheKeysOfAnotherProgramsConfigMayDifferOnlyInCase(t *testing.T) {
+	files := map[string]string{"units.json": `{"name": "units", "config": {"m": 1, "M": 2}}`}
+	succeed(t, found(t, files, "--fund", treasurer.String(), "--application", "units.json"))
+}

@@ -57,9 +57,6 @@ func (c *cli) genesisCommand() *cobra.Command {
 				return err
 			}
 			for _, section := range g.Applications[len(g.Applications)-len(added):] {
-				if err := checkConfig(section, false); err != nil {
-					return err
-				}
 				if err := checkConfig(section, section.SinglesOnly && !slices.Contains(notABCI, section.Name)); err != nil {
 					return fmt.Errorf("%w. If it is no ABCI application, give --not-abci %s", err, section.Name)
 				}

@@ -10,6 +10,8 @@
 
 **Cost.** Nothing marks an application as ABCI, so another `singles_only` one with a config needs `--not-abci` or `--force`.
 
+**A bug in the fix.** A model-run test found that it refused keys which differ in case for any program, although one may mean both (tenant-4). It now judges only the configs that megablock reads: `TestTheKeysOfAnotherProgramsConfigMayDifferOnlyInCase`.
+
 **Still open.** The command cannot run a stranger's program, and no motion corrects a config: `TestTheCouncilCanCorrectTheConfigOfAnApplicationThatHasNeverRun` is expected to fail.
 
 **Tests.** `TestASlipInAConfigIsRefusedWhereItIsGiven`, `TestAmendChecksTheConfigOfABuiltInApplication`, `TestAValidatorFoundsNoChainOnAConfigThatItsAdapterRefuses`, `TestANodeIsReadyWithoutASuspendedApplicationThatHasNeverRun`.
