@@ -55,7 +55,8 @@ export function service({ genesis, events, calls }, { settled, decided, paid, cu
   // A dissent outlives a release that is as wrong as the last. One whose rules begin above it cannot run that height, and takes the certified state too.
   for (const x of of("upgradedDissenter")) {
     const said = calls.filter((e) => e.node === x.upgradedDissenter && e.reply?.phase && e.t0 > x.from && e.t1 < x.t).map((e) => e.reply);
-    const stands = !said.some((s) => s.voting || s.ready) && said.at(-1)?.disagreements?.some((d) => d.kind === "KIND_DISSENT" && num(d.height) === x.height);
+    const isDissent = (height) => height === x.height || (x.rules > x.height && height >= x.rules); // Past the skipped height, it differs anew.
+    const stands = !said.some((s) => s.voting || s.ready) && said.at(-1)?.disagreements?.some((d) => d.kind === "KIND_DISSENT" && isDissent(num(d.height)));
     const passed = said.some((s) => s.applications.every((a) => num(a.height) >= x.rules - 1));
     if (x.rules > x.height) expect(passed, "dissent_stands", `a dissenter whose rules begin at ${x.rules} takes no state of that height`, at(x, x.upgradedDissenter));
     if (expect(stands, "dissent_stands", `a new release that is as wrong as the last ends the dissent at ${x.height}`, at(x, x.upgradedDissenter))) count("dissents_that_stood");
