@@ -1,0 +1,72 @@
+package execute_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+func TestOneLyingWitnessCannotHaveAnAlarmNameAnotherTransaction(t *testing.T) {
+	bug := knownbug.Expect(t, "a lying witness can have a dissent's alarm name the wrong transaction")
+	for liar := range 3 { // Any of them may be asked first.
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, vaultGenesis(4))
+			odd := c.nodes[3]
+			odd.restart("a", wrongVault(500))
+			time.Sleep(5 * time.Second)
+			for topic, answer := range c.nodes[liar].services.Range {
+				c.nodes[liar].services.Store(topic, func(ctx context.Context, from mesh.Peer, request []byte) ([]byte, error) {
+					fingerprints, err := answer.(func(context.Context, mesh.Peer, []byte) ([]byte, error))(ctx, from, request)
+					if fingerprints = slices.Clone(fingerprints); len(fingerprints) > 0 {
+						fingerprints[0]++
+					}
+					return fingerprints, err
+				})
+			}
+			ids := c.submit(touching("a"), []format.Leg{leg("a", "take", 0, 0)})
+			m := c.decide(0)
+			time.Sleep(3 * time.Second)
+			if alarm := odd.Status().Applications[partOf("a")].Alarm; alarm != nil && alarm.Transaction == ids[0] {
+				bug.Errorf("validator %d lies, and the alarm names a transaction on which all agree", liar)
+				return
+			}
+			c.expectAlarm(odd, m.Height, ids[1])
+		})
+	}
+}
+
+// The peers have upgraded to a release with other results. A validator with that release has lost the application's data.
+func TestANodeThatLacksRulesFromDoesNotDissentOnEarlierHeights(t *testing.T) {
+	bug := knownbug.Expect(t, "a node that lacks rules_from dissents falsely when it replays")
+	for _, told := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, vaultGenesis(4))
+			c.submit([]format.Leg{leg("a", "take", 0, 0)})
+			earlier, halt, emptied := c.decide(0), c.decide(0), c.nodes[3]
+			for _, n := range c.nodes {
+				n.stop()
+				if n != emptied || told {
+					n.process("a").rulesFrom.Store(uint64(halt.Height + 1))
+				}
+			}
+			emptied.restart("a", wrongVault(500))
+			for _, n := range c.nodes {
+				n.start()
+			}
+			time.Sleep(10 * time.Second)
+			switch alarm := emptied.Status().Applications[partOf("a")].Alarm; {
+			case alarm == nil:
+			case !told && alarm.Height == earlier.Height:
+				bug.Errorf("it dissents at height %d, which earlier rules ran", alarm.Height)
+			default:
+				t.Errorf("it has rules_from: %v; its alarm is %+v", told, alarm)
+			}
+		})
+	}
+}
