@@ -36,6 +36,7 @@
 - [executor](executor.md): The executor: a tree of steps, and a node that waits for no application
 - [extreme-inputs](extreme-inputs.md): Random tests with extreme inputs, in the checks
 - [flaky-tests](flaky-tests.md): Tests that fail by chance, and rules that no test holds
+- [format-3](format-3.md): Charter format 3
 - [generator](generator.md): A generator that is not the limit
 - [guides](guides.md): Guides and alerts
 - [hand-offs](hand-offs.md): Hand-offs at the peak

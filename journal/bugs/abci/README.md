@@ -29,7 +29,20 @@
 - [abci-state-without-a-bound](abci-state-without-a-bound.md): An ABCI application's state has no bound
 - [abci-wrong-past](abci-wrong-past.md): The past of a Cosmos SDK chain was answered wrongly
 - [backlog-across-an-upgrade](backlog-across-an-upgrade.md): After an upgrade under load, a slow copy of an ABCI application dissented for good
+- [config-slip-was-taken](config-slip-was-taken.md): A slip in an application's config was taken, and could never be corrected
+- [events-made-a-reply-too-large](events-made-a-reply-too-large.md): A block's events could keep an ABCI application down
+- [follower-took-a-snapshot-on-one-word](follower-took-a-snapshot-on-one-word.md): A follower took an ABCI snapshot on one validator's word
+- [gateway-code-zero](gateway-code-zero.md): `broadcast_tx_sync` gave code 0 for a rejection
+- [gateway-confirmed-a-repeat](gateway-confirmed-a-repeat.md): `comet-rpc` confirmed a write that it never sent
+- [gateway-dated-a-rejection](gateway-dated-a-rejection.md): `comet-rpc` dated a rejected query at a height where it was untrue
+- [gateway-late-result](gateway-late-result.md): `comet-rpc` never learned a late result, and then called an applied payment failed
+- [gateway-reorders](gateway-reorders.md): `comet-rpc` reordered an account's transactions, and published those that then failed
+- [gateway-timeout-height](gateway-timeout-height.md): A payment applied long after its `timeoutHeight`
 - [import-by-earlier-rules](import-by-earlier-rules.md): An ABCI application failed for ever to import a state beyond the halt height
+- [lost-files-needed-an-operator](lost-files-needed-an-operator.md): An ABCI application that loses its files stays down
 - [new-program-asked-for-too-soon](new-program-asked-for-too-soon.md): After a vote, a node asked for the new program while it still needed the old
 - [replay-ignored-the-archive-mark](replay-ignored-the-archive-mark.md): A replay deleted an archive's ABCI past if the configuration said `archive = false`
 - [snapshot-past-halt-height](snapshot-past-halt-height.md): A snapshot took a node past its halt height, where the earlier program gave wrong answers
+- [state-on-a-mount-point](state-on-a-mount-point.md): An ABCI state on a mount point could not be built anew
+- [variable-in-braces](variable-in-braces.md): `${ABCI_DATA}` in a command became a directory of that name
+- [wrong-advice-after-a-vote](wrong-advice-after-a-vote.md): After an upgrade by vote, the advised halt did not bring a copy back

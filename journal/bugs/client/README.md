@@ -4,7 +4,29 @@
 
 - [a-left-connection-ended-node](a-left-connection-ended-node.md): A connection that the TypeScript client had left could end the process
 - [a-node-hung-the-client](a-node-hung-the-client.md): One node could hang the client and the commands for good
+- [a-past-time-during-a-halt](a-past-time-during-a-halt.md): `--at` failed during a halt, even for last week
+- [browser-ran-out-of-connections](browser-ran-out-of-connections.md): In a browser, one hung application stopped all the others
+- [cursor-ended-a-subscription](cursor-ended-a-subscription.md): One cursor ended a TypeScript subscription for good
+- [eight-liars-ended-a-payment](eight-liars-ended-a-payment.md): Eight small validators could end a payment as unfunded
+- [endless-empty-pages](endless-empty-pages.md): One node kept `reference` paging without end
+- [endpoints-of-the-start](endpoints-of-the-start.md): A client kept the endpoints of its start
+- [evidence-filled-typescripts-memory](evidence-filled-typescripts-memory.md): One reply froze or ended a TypeScript program
+- [go-kept-a-disproved-certificate](go-kept-a-disproved-certificate.md): The Go client kept a certificate that it could refute
+- [large-links-never-arrived](large-links-never-arrived.md): A large link never reached a client behind a slow line
+- [late-link-and-the-floor](late-link-and-the-floor.md): A late link lowered TypeScript's floor of reads
 - [new-client-missed-a-lapse](new-client-missed-a-lapse.md): A new client never learnt that saved bytes had lapsed
 - [null-detail-ended-the-client](null-detail-ended-the-client.md): One reply of a node ended the client's process
 - [one-liar-ended-a-payment](one-liar-ended-a-payment.md): One node's word made the client give a payment up as unfunded
+- [one-nodes-row](one-nodes-row.md): One node's row decided about references and keys
+- [one-url-stopped-every-client](one-url-stopped-every-client.md): One operator's malformed URL kept every client from starting
+- [past-quorum-forged-a-reference](past-quorum-forged-a-reference.md): A past quorum forged the fate of today's reference
+- [reference-missed-a-known-fate](reference-missed-a-known-fate.md): `reference` missed fates that were known
+- [searches-for-links-piled-up](searches-for-links-piled-up.md): A second of lies stalled a Go client's subscriptions for minutes
 - [signing-by-an-old-height](signing-by-an-old-height.md): A client could sign for heights that were pruned, and never learn the fate
+- [typescript-did-not-sign-anew](typescript-did-not-sign-anew.md): TypeScript did not sign anew after an expired receipt
+- [typescript-references-went-stale](typescript-references-went-stale.md): A paused validator made TypeScript's references stale
+- [typescript-sent-after-its-timeout](typescript-sent-after-its-timeout.md): TypeScript sent a payment long after its timeout
+- [typescript-sponsor-sealed](typescript-sponsor-sealed.md): A sponsor who used TypeScript sealed away its own money
+- [typescript-twins-of-go-bugs](typescript-twins-of-go-bugs.md): Four more faults of the TypeScript client
+- [typescript-verified-an-undecided-block](typescript-verified-an-undecided-block.md): The TypeScript client verified a megablock that was never decided
+- [unknown-application-was-final](unknown-application-was-final.md): A refusal for an unknown application was taken as final

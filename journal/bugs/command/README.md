@@ -4,12 +4,45 @@
 
 - [a-liar-made-status-succeed](a-liar-made-status-succeed.md): One liar could make megablock status succeed during an outage
 - [a-node-drew-on-the-terminal](a-node-drew-on-the-terminal.md): A node could draw on the user's terminal
+- [abci-bytes-read-as-a-call](abci-bytes-read-as-a-call.md): The bytes for an ABCI application were read as a call of the kit
 - [account-funded-twice](account-funded-twice.md): An account that was funded twice made a supply that nobody held
+- [amend-announced-a-lost-motion](amend-announced-a-lost-motion.md): `amend` called a change announced when another motion had passed
+- [amend-counted-a-validator-that-does-not-vote](amend-counted-a-validator-that-does-not-vote.md): `amend` counted a validator that did not vote
+- [amend-dry-run-voted](amend-dry-run-voted.md): `amend --dry-run` cast the vote
+- [application-beside-its-node](application-beside-its-node.md): An application that was run by hand got other settings than from its node
+- [charge-left-out-a-row](charge-left-out-a-row.md): The charge that was shown left out the price of a row
 - [commands-replaced-keys](commands-replaced-keys.md): init, genesis and testnet could replace a key or a genesis
 - [dev-deleted-keys](dev-deleted-keys.md): dev deleted keys that it had not made
 - [failed-init-could-not-be-repeated](failed-init-could-not-be-repeated.md): An init that had failed could not be repeated
+- [floor-saved-at-exit](floor-saved-at-exit.md): A command read below what `history --follow` had shown
+- [gaps-in-never-and-slips](gaps-in-never-and-slips.md): Gaps in the fixes for "never" and for slips
+- [index-behind-a-pooler](index-behind-a-pooler.md): The indexer failed behind PgBouncer
+- [index-in-another-encoding](index-in-another-encoding.md): Memos were garbled in a database that is not UTF-8
+- [index-kept-void-heights](index-kept-void-heights.md): The index kept a void payment, and skipped a real one
+- [index-off-the-search-path](index-off-the-search-path.md): A schema of the user's name made the indexer abandon its index
+- [indexer-did-not-wait-at-its-start](indexer-did-not-wait-at-its-start.md): The indexer did not wait at its start
+- [indexer-hung-on-a-frozen-database](indexer-hung-on-a-frozen-database.md): The indexer hung on a frozen PostgreSQL
+- [indexer-kept-an-old-schema](indexer-kept-an-old-schema.md): A running indexer wrote the old schema's names
+- [indexer-quit-as-pruned](indexer-quit-as-pruned.md): The indexer exited as pruned while its archive restarted
+- [indexer-quit-at-a-failover](indexer-quit-at-a-failover.md): The only indexer blamed another at a failover
+- [init-on-a-full-disk](init-on-a-full-disk.md): An init that a full disk had interrupted could not be repeated
+- [issuers-decimals](issuers-decimals.md): An asset with two decimals was shown 10,000 times too small
+- [joint-account-taken-for-a-key](joint-account-taken-for-a-key.md): `keys join` took an account of several keys for a key
+- [key-hid-a-policy](key-hid-a-policy.md): A key hid a policy of the same name
+- [mistyped-council](mistyped-council.md): `amend` gave the council to a mistyped address
+- [negative-numbers-were-text](negative-numbers-were-text.md): In SQLite, -500 was greater than 100
+- [never-without-evidence](never-without-evidence.md): Commands said "never" of payments that had applied, or could
 - [query-printed-another-value](query-printed-another-value.md): megablock query printed another value than an ABCI application had stored
 - [seen-height-not-synced](seen-height-not-synced.md): A power loss could lower the height that the command had seen
+- [sign-only-used-a-replaced-key](sign-only-used-a-replaced-key.md): `--sign-only` signed with a key that had been replaced
+- [singles-only-taken-for-abci](singles-only-taken-for-abci.md): The command took every singles_only application for an ABCI one, and conform began below its rules
+- [small-slips](small-slips.md): Four smaller slips in what users type
+- [statement-cut-by-the-timeout](statement-cut-by-the-timeout.md): The network's timeout cut a long statement short
+- [statement-lacked-a-holding](statement-lacked-a-holding.md): A reconciled statement left out a bond
+- [statement-outside-the-index](statement-outside-the-index.md): A statement gave another time's balance
+- [statement-showed-anothers-reference](statement-showed-anothers-reference.md): A statement showed another party's reference on a debit
 - [status-waited-for-a-refusal](status-waited-for-a-refusal.md): `status --wait` waited for ever on a healthy node with TLS or members
 - [tx-doubted-a-refusal](tx-doubted-a-refusal.md): megablock tx said that a bundle might yet settle which never could
 - [tx-misreported](tx-misreported.md): megablock tx misreported what a transaction did
+- [unset-variable-paid](unset-variable-paid.md): An unset variable swallowed `--dry-run`, or dropped `--not-before`
+- [upgrade-stopped-the-index](upgrade-stopped-the-index.md): Upgrading or retiring an application stopped the index for good

@@ -3,6 +3,7 @@
 <!-- Generated by journal/index. -->
 
 - [bad-hand-offs-cost-nothing](bad-hand-offs-cost-nothing.md): Hand-offs with wrong signatures cost their sender nothing
+- [cut-off-validator-took-followers-payments](cut-off-validator-took-followers-payments.md): A validator that was cut off went on admitting what followers passed on
 - [expired-hand-offs-filled-a-lane](expired-hand-offs-filled-a-lane.md): Expired hand-offs used up an honest lane's room at its peers
 - [far-links-never-open](far-links-never-open.md): No link was made over delays of more than 1.25 s
 - [far-links-reset-each-other](far-links-reset-each-other.md): The two ends of a far link reset each other for ever

@@ -2,26 +2,41 @@
 
 <!-- Generated by journal/index. -->
 
+- [application-from-another-release](application-from-another-release.md): A node restarted an application from another release
 - [broken-log-ended-a-node](broken-log-ended-a-node.md): A node ended when the reader of its log did
+- [coming-application-taken-for-a-slip](coming-application-taken-for-a-slip.md): The section for a coming application kept every node from starting
+- [crash-beside-a-stalled-log](crash-beside-a-stalled-log.md): A process that crashed beside a stalled reader of its log did not end
 - [cut-configuration-pruned-history](cut-configuration-pruned-history.md): A configuration that was cut between two lines lowered the retention
 - [cut-configuration-served-anyone](cut-configuration-served-anyone.md): A configuration that was cut between two lines opened a node to anyone
+- [dead-application-held-up-the-charter](dead-application-held-up-the-charter.md): One dead application at a launch held up the charter, and left all others under rules 0
+- [deep-config-ended-every-start](deep-config-ended-every-start.md): An installed config of 10,000 levels kept every node from starting again
 - [earlier-build-advised-emptying](earlier-build-advised-emptying.md): An earlier build called this one's history damaged, and advised emptying it
+- [every-start-rewrote-the-data](every-start-rewrote-the-data.md): Without room for a note in memory, each start wrote all stored files again
 - [failed-change-of-logs-panicked](failed-change-of-logs-panicked.md): An archive's application panicked if its disk failed as it changed logs
 - [failed-start-kept-its-tables](failed-start-kept-its-tables.md): Each failed start of an archive's application took all free room and kept it
 - [failed-start-panicked](failed-start-panicked.md): A disk that failed during a start could cause a panic in place of a reason
 - [failed-sync-passed-for-done](failed-sync-passed-for-done.md): A sync that had failed could pass for done
+- [followers-served-strangers](followers-served-strangers.md): A private network's follower served strangers after a restore, or on one node's word
+- [followers-without-a-seat](followers-without-a-seat.md): Followers got no feed although there was room
 - [genesis-never-synced](genesis-never-synced.md): A power loss soon after init emptied the genesis
 - [halt-before-save](halt-before-save.md): A node halted before its applications had saved the halt height
 - [halt-before-sync](halt-before-sync.md): A power loss after a halt cost an ABCI application blocks that its new rules could not run again
 - [halt-hid-a-failed-save](halt-hid-a-failed-save.md): A node exited with 0 at its halt height although an ABCI application had failed to save
 - [halt-hid-a-failed-sync](halt-hid-a-failed-sync.md): A node exited with 0 at its halt height although an ABCI application was not synced
+- [halt-passed-with-work-undone](halt-passed-with-work-undone.md): A halt exited with 0 although an application had work undone
 - [halt-starved-the-backfill](halt-starved-the-backfill.md): After an upgrade, a lost application that could not import never came back
+- [halt-waited-for-an-abandoned-application](halt-waited-for-an-abandoned-application.md): A node never exited at its halt height while any application was down
 - [halt-waits-for-an-import](halt-waits-for-an-import.md): At a chain's second upgrade, a node that had lost an application's data never halted
 - [hang-up-stopped-a-node](hang-up-stopped-a-node.md): SIGHUP stopped a node for good, even under nohup
 - [moved-data-not-synced](moved-data-not-synced.md): A power loss soon after a move of the data destroyed the history
 - [orphans-as-process-one](orphans-as-process-one.md): As process 1 of a container, the node reaped no orphans
+- [pass-outlived-its-member](pass-outlived-its-member.md): A removed member's follower read and submitted for 90 days
+- [reload-in-part](reload-in-part.md): A faulty configuration was applied in part, and a newly listed certificate stayed refused
+- [reserve-ignored-await-archive](reserve-ignored-await-archive.md): After a full disk, turning `await_archive` off did not let the node start
 - [restart-trusts-the-page-cache](restart-trusts-the-page-cache.md): After a failed sync, a restart trusted the page cache
+- [rotation-cut-off-an-application](rotation-cut-off-an-application.md): A rotation cut a validator off from its application over TLS
 - [rules-from-beside-a-command](rules-from-beside-a-command.md): A built-in application with a `command` did not get `rules_from`
 - [stalled-log-froze-a-node](stalled-log-froze-a-node.md): A node froze when the reader of its log stalled
 - [start-deletes-sound-tables](start-deletes-sound-tables.md): A start deleted sound tables after damage to one small file
 - [stopping-node-is-not-live](stopping-node-is-not-live.md): A node that was stopping answered its liveness probe with 503
+- [wrapper-left-its-children](wrapper-left-its-children.md): A killed node left a wrapper's children running
