@@ -58,13 +58,16 @@ func (c *Client) Terms(ctx context.Context, o ReadOptions) (*Terms, error) {
 	o.Height = 0
 	r := c.newReading(o)
 	return ask(ctx, c, o, func(ctx context.Context, l *link) (*Terms, error) {
-		if c.downloads.busy(l.index, time.Now()) { // That may be a liar's, and is waited for only if a link is missing.
-			if terms, err := c.knownTerms(ctx, l, r); !errors.Is(err, errLinkMissing) {
-				return terms, err
+		for supplied := false; ; {
+			if supplied || c.downloads.busy(l.index, time.Now()) { // That may be a liar's, and is waited for only if a link is missing.
+				if terms, err := c.knownTerms(ctx, l, r); !errors.Is(err, errLinkMissing) {
+					return terms, err
+				}
 			}
-		}
-		for {
 			reply, err := c.getLinks(ctx, l, r.least)
+			if supplied = errors.Is(err, errSupplied); supplied {
+				continue
+			}
 			if err != nil {
 				return nil, err
 			}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -79,12 +80,18 @@ func (ds *downloads) end(d *download) {
 	ds.open = slices.DeleteFunc(ds.open, func(other *download) bool { return other == d })
 }
 
+// errSupplied ends the wait for a reply that is flowing, since what was missing may have come.
+var errSupplied = errors.New("another call has brought a link")
+
 // getLinks asks an endpoint for the links that the client lacks, and verifies and keeps them. A reply that
 // is flowing when ctx ends goes on, for whoever asks next, and its endpoint is not at fault.
 func (c *Client) getLinks(ctx context.Context, l *link, least format.Height) (*apiv1.GetLinksResponse, error) {
-	for c.downloads.busy(l.index, time.Now()) {
+	for had := len(c.verifier.Charters()); c.downloads.busy(l.index, time.Now()); {
 		if !wait.Sleep(ctx, grain) {
 			return nil, ErrQueued
+		}
+		if len(c.verifier.Charters()) > had {
+			return nil, errSupplied
 		}
 	}
 	d, done := c.downloads.begin(l.index, time.Now()), make(chan reply[*apiv1.GetLinksResponse], 1)

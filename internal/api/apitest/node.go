@@ -112,6 +112,7 @@ func (c *Chain) ServeMembers(validator int, config *tls.Config, members map[stri
 	if c.Indexed {
 		index = must.Get(activity.Open(c.t.TempDir(), c.History, slog.New(slog.DiscardHandler)))
 		Go(c.t, index.Run)
+		c.awaitIndex(index)
 	}
 	n.Server = api.New(api.Config{
 		Genesis: c.Genesis, History: c.History, Activity: index, TLS: config,
@@ -123,6 +124,19 @@ func (c *Chain) ServeMembers(validator int, config *tls.Config, members map[stri
 	n.Handler = n.Server.Handler()
 	n.Stop = Go(c.t, func(ctx context.Context) error { return n.Server.Run(ctx, listener, n.Handler) })
 	return n
+}
+
+// awaitIndex waits until a new index has the heights from before its start, which it adds in the background.
+func (c *Chain) awaitIndex(index *activity.Index) {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+		_, err := index.Page(c.t.Context(), activity.Query{Limit: 1})
+		if !errors.Is(err, activity.ErrLacking) {
+			return
+		}
+		if time.Now().After(deadline) {
+			c.t.Fatal(err)
+		}
+	}
 }
 
 // HTTPClient returns a client with an HTTP/2 connection of its own.
