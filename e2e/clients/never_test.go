@@ -167,12 +167,7 @@ func (p *payer) try(story string, m mishap) {
 }
 
 func TestNoCommandSaysNeverOfAPaymentThatCanApply(t *testing.T) {
-	n := NewNetworkOf(t, BuiltIn("ledger"), 1)
-	n.SetBlockInterval(50 * time.Millisecond)
-	n.Nodes[0].ServeCounter(Self(t))
-	Start(n.Nodes...)
-	AwaitReady(n.Nodes...)
-	n.Amend("--wait", "--force", `install counter 1 bundles "", validator validator0 power 2, set byte_price 1, application counter public_rate 1000, grant @`+format.AddressOf(Alice).String()+" 1000 1000000 256")
+	n := StartAmended(t)
 	p := &payer{Network: n}
 	var trying errgroup.Group
 	trying.SetLimit(8)

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"fmt"
 	"slices"
 
 	"tidewater.example/megablock/client"
@@ -27,7 +28,11 @@ func HasEveryOperator(c *genesis.Charter) bool {
 // Amend has the validators' operators pass the network's first motion with the command.
 func (n *Network) Amend(args ...string) string {
 	n.AwaitCharter(HasEveryOperator)
-	args = append([]string{"amend", "--home=" + n.ClientHome(), "--timeout=" + Patience.String(), "--motion=1"}, args...)
+	return n.vote(1, args...)
+}
+
+func (n *Network) vote(motion uint64, args ...string) string {
+	args = append([]string{"amend", "--home=" + n.ClientHome(), "--timeout=" + Patience.String(), fmt.Sprint("--motion=", motion)}, args...)
 	for _, v := range n.Nodes[:len(n.Genesis.Validators)] {
 		args = append(args, "--key", v.Home.OperatorKeyFile())
 	}
