@@ -9,6 +9,15 @@ const OPENING = 5000000, WINDOW = 64;
 const TIPPED = [["names", "register", "free", 86400, 1000], ["escrow", "open", 1, "@" + "11".repeat(32), "@" + "22".repeat(32), 60, 1000], ["auction", "list", 1, 60, 1], ["invoices", "issue", 1, "@" + "11".repeat(32), 5, 60, 1]];
 const LOANS = [["lending", "flash", "USD", 1], ["exchange", "payout", "USD", 1], ["ledger", "withdraw", "USD", 1]];
 
+// An address in bech32m (BIP 350) with the prefix mb.
+function checksummed(hex) {
+  const groups = (number, count) => Array.from({ length: count }, (_, i) => Number((number >> BigInt(5 * (count - 1 - i))) & 31n));
+  const data = groups(BigInt(`0x${hex}`) << 4n, 52), generator = [0x3b6a57b2, 0x26508e6d, 0x1ea119fa, 0x3d4233dd, 0x2a1462b3];
+  const step = (sum, group) => generator.reduce((next, g, i) => ((sum >> (25 + i)) & 1 ? next ^ g : next), ((sum & 0x1ffffff) << 5) ^ group);
+  const sum = [3, 3, 0, 13, 2, ...data, 0, 0, 0, 0, 0, 0].reduce(step, 1) ^ 0x2bc830a3;
+  return "mb1" + [...data, ...groups(BigInt(sum), 6)].map((group) => "qpzry9x8gf2tvdw0s3jn54khce6mua7l"[group]).join("");
+}
+
 export async function found({ binary, home: dir }, port) {
   const node = new Node({ binary, name: "founded", home: `${dir}/founded`, port: port + 1, applications: [], onExit() {}, onOrphans() {} });
   const [operator, stranger] = [0, 1].map(() => W.account(randomBytes(32))), treasurer = operator.address.slice(1);
@@ -16,7 +25,7 @@ export async function found({ binary, home: dir }, port) {
   const reply = async (call, request) => { const answer = await node.post(call, request, 10000); W.need(answer.reply, `${call}: ${JSON.stringify(answer)}`); return answer.reply; };
   await run("init", "--mesh", `127.0.0.1:${port}`, "--api", `127.0.0.1:${port + 1}`, "--admin", `127.0.0.1:${port + 2}`);
   fs.writeFileSync(`${dir}/balances.csv`, `account,asset,millionths\n${treasurer},USD,${OPENING}\n`);
-  await run("genesis", "--network", "founded", "--operator", treasurer, "--balances", `${dir}/balances.csv`, "--out", `${dir}/founded-genesis`, `${node.home}/validator.json`);
+  await run("genesis", "--network", "founded", "--operator", checksummed(treasurer), "--balances", `${dir}/balances.csv`, "--out", `${dir}/founded-genesis`, `${node.home}/validator.json`);
   fs.cpSync(`${dir}/founded-genesis`, node.home, { recursive: true });
   // A short window and retention, so that only the wait for an archive keeps the first heights.
   fs.writeFileSync(`${node.home}/genesis.json`, fs.readFileSync(`${node.home}/genesis.json`, "utf8").replace(/"window": \d+/, `"window": ${WINDOW}`));

@@ -11,6 +11,7 @@ import (
 const (
 	addressPrefix = "mb"
 	policyPrefix  = "mbp" // of an address that is known to stand for several keys
+	memberPrefix  = "mbk" // of an address that is known to be one key
 )
 
 // Checksummed returns the address in bech32m (BIP 350), in which a typing error is noticed.
@@ -30,6 +31,15 @@ func NamesSeveralKeys(text string) bool {
 	return strings.HasPrefix(strings.ToLower(text), policyPrefix+"1")
 }
 
+// Member is [Address.Checksummed] for whoever holds the address's private key, in a form that says so. The bytes
+// alone cannot tell a key from the lock of a policy, and only a key can be a member of another policy.
+func (a Address) Member() string { return a.bech32m(memberPrefix) }
+
+// NamesOneKey reports whether an address is written as by [Address.Member].
+func NamesOneKey(text string) bool {
+	return strings.HasPrefix(strings.ToLower(text), memberPrefix+"1")
+}
+
 func (a Address) bech32m(prefix string) string {
 	groups, _ := bech32.ConvertBits(a[:], 8, 5, true) // These two fail only on other sizes of group.
 	text, _ := bech32.EncodeM(prefix, groups)
@@ -38,7 +48,7 @@ func (a Address) bech32m(prefix string) string {
 
 func (a *Address) read(text string) error {
 	prefix, _, _ := strings.Cut(strings.ToLower(text), "1")
-	if prefix != addressPrefix && prefix != policyPrefix {
+	if prefix != addressPrefix && prefix != policyPrefix && prefix != memberPrefix {
 		return unhex(a[:], []byte(text))
 	}
 	_, decoded, err := bech32.DecodeToBase256(text)

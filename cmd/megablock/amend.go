@@ -112,8 +112,8 @@ func (c *cli) amend(ctx context.Context, s *session, f amendFlags, args []string
 		}
 	}
 	motion, err := s.readMotion(motionWords(args))
-	if err == nil && !f.force {
-		err = s.accounts.checkGovernors(motionWords(args))
+	if err == nil {
+		err = s.checkBeneficiaries(ctx, motionWords(args), motion)
 	}
 	if err != nil {
 		return nil, err

@@ -20,7 +20,7 @@ func TestASlipInAConfigIsRefusedWhereItIsGiven(t *testing.T) {
 	section := func(config string) map[string]string {
 		return map[string]string{"kv.json": `{"name": "kv", "singles_only": true, "config": ` + config + `}`}
 	}
-	flags := []string{"--fund", treasurer.String(), "--application", "kv.json"}
+	flags := []string{"--fund", treasurer.Checksummed(), "--application", "kv.json"}
 	for config, want := range map[string]string{
 		`{"commited_reads": true}`:                "commited_reads",
 		`{"snapshots": "yes"}`:                    "snapshots",
@@ -54,5 +54,5 @@ func TestAmendChecksTheConfigOfABuiltInApplication(t *testing.T) {
 
 func TestTheKeysOfAnotherProgramsConfigMayDifferOnlyInCase(t *testing.T) {
 	files := map[string]string{"units.json": `{"name": "units", "config": {"m": 1, "M": 2}}`}
-	succeed(t, found(t, files, "--fund", treasurer.String(), "--application", "units.json"))
+	succeed(t, found(t, files, "--fund", treasurer.Checksummed(), "--application", "units.json"))
 }

@@ -11,7 +11,7 @@ import (
 func TestAValidatorThatNobodyCanNameOrDialIsRefused(t *testing.T) {
 	join := func(t *testing.T, fields string) error {
 		entry := fmt.Sprintf(`{"power": 1, "consensus_key": "%v", "node_key": "%v", %s}`, format.Address{3}, format.Address{4}, fields)
-		return found(t, map[string]string{"e.json": entry}, "e.json", "--fund", treasurer.String())
+		return found(t, map[string]string{"e.json": entry}, "e.json", "--fund", treasurer.Checksummed())
 	}
 	succeed(t, join(t, `"name": "south", "mesh": "south.example:26656"`))
 	for name, fields := range map[string]string{

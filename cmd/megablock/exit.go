@@ -48,6 +48,9 @@ var errUndecided = errors.New("this does not show that the payment failed, so do
 // judge gives a status to an error that has none yet, if the command is about a payment that may have been made without it.
 // Only evidence gives such a command [exitFailure].
 func judge(cmd *cobra.Command, args []string, err error) error {
+	if err == nil && helpedInstead(cmd) {
+		return withStatus(exitUsage, errors.New("this has only shown the help: to give -h as a value, put -- before the arguments"))
+	}
 	if _, judged := errors.AsType[statusError](err); err == nil || judged || !followsUp(cmd, args) {
 		return err
 	}
@@ -67,8 +70,16 @@ func followsUp(cmd *cobra.Command, args []string) bool {
 	}
 	// The parser stops at the first mistake, and may have taken the flag, or the command's name, for another's value.
 	referenced := slices.ContainsFunc(args, func(arg string) bool { return strings.HasPrefix(arg, "--reference") })
-	named := func(word string) bool { return word == "send" || word == "receipt" || word == "reference" }
-	return referenced || named(cmd.Name()) || !cmd.HasParent() && slices.ContainsFunc(args, named)
+	return referenced || namesFollowUp(cmd.Name()) || !cmd.HasParent() && slices.ContainsFunc(args, namesFollowUp)
+}
+
+func namesFollowUp(word string) bool { return word == "send" || word == "receipt" || word == "reference" }
+
+// helpedInstead reports whether a command whose status 0 says "applied" was given a payment, and has shown its help.
+func helpedInstead(cmd *cobra.Command) bool {
+	flags := cmd.Flags()
+	helped, _ := flags.GetBool("help")
+	return helped && (flags.NArg() > 0 || flags.Changed("from")) && (flags.Lookup("sign-only") != nil || namesFollowUp(cmd.Name()))
 }
 
 // An unreachableError is why the nodes cannot answer.

@@ -49,7 +49,11 @@ func (c *cli) genesisCommand() *cobra.Command {
 			if spec.BlockInterval < genesis.MinBlockInterval {
 				return fmt.Errorf("--block-interval must be at least %v", genesis.MinBlockInterval)
 			}
-			if err := money.found(&spec); err != nil {
+			known, err := loadAccounts(c.home)
+			if err != nil {
+				return err
+			}
+			if err := money.found(&spec, known); err != nil {
 				return err
 			}
 			g, err := assemble(spec, entries, added)

@@ -37,7 +37,7 @@ func found(t *testing.T, files map[string]string, args ...string) error {
 }
 
 func TestNoApplicationStartsWithMoneyUnlessItIsADemonstration(t *testing.T) {
-	succeed(t, found(t, nil, "--fund", treasurer.String()))
+	succeed(t, found(t, nil, "--fund", treasurer.Checksummed()))
 	for _, file := range []string{"genesis.json", "genesis/genesis.json"} {
 		for _, app := range must.Get(genesis.Load(file)).Applications {
 			if len(app.Holdings) > 0 {
@@ -45,7 +45,7 @@ func TestNoApplicationStartsWithMoneyUnlessItIsADemonstration(t *testing.T) {
 			}
 		}
 	}
-	succeed(t, found(t, nil, "--fund", treasurer.String(), "--demo"))
+	succeed(t, found(t, nil, "--fund", treasurer.Checksummed(), "--demo"))
 	if len(must.Get(genesis.Load("genesis/genesis.json")).Applications[3].Holdings) == 0 {
 		t.Error("a demonstration has an empty till")
 	}
@@ -56,7 +56,7 @@ func TestTheMostOpeningBalancesFitInACharter(t *testing.T) {
 	for i := range maxOpeningBalances {
 		sheet = fmt.Appendf(sheet, "%s,USD,100000000000000\n", format.Sum(fmt.Append(nil, i)))
 	}
-	succeed(t, found(t, map[string]string{"b.csv": string(sheet)}, "--operator", treasurer.String(), "--balances", "b.csv"))
+	succeed(t, found(t, map[string]string{"b.csv": string(sheet)}, "--operator", treasurer.Checksummed(), "--balances", "b.csv"))
 	charter := must.Get(genesis.Load("genesis/genesis.json")).Charter()
 	charter.Format = genesis.Format
 	must.Get(genesis.ParseCharter(charter.Encode()))
@@ -65,7 +65,7 @@ func TestTheMostOpeningBalancesFitInACharter(t *testing.T) {
 func TestAGenesisTakesAssetsIssuersAndBalances(t *testing.T) {
 	sheet := "\ufeffName,Asset,Account,Millionths\r\n\"Bank, North\",JPY," + bank.Checksummed() + ", 9007199254740993\r\n,,,\r\n"
 	succeed(t, found(t, map[string]string{"b.csv": sheet},
-		"--operator", treasurer.Checksummed(), "--asset", "USD,JPY="+bank.String(), "--balances", "b.csv"))
+		"--operator", treasurer.Checksummed(), "--asset", "USD,JPY="+bank.Checksummed(), "--balances", "b.csv"))
 	if got := must.Get(genesis.Load("genesis/genesis.json")).Founders; !cmp.Equal(got, []format.Address{treasurer, bank}) {
 		t.Errorf("the founders are %v", got)
 	}
@@ -91,7 +91,7 @@ func TestADoubtfulBalanceIsRefusedWithItsLine(t *testing.T) {
 		header + row + "1\n" + row + "2":        "twice",
 		header + row + "18446744073709551615\n" + treasurer.String() + ",USD,1": "add up to over",
 	} {
-		wantError(t, found(t, map[string]string{"b.csv": sheet}, "--operator", treasurer.String(), "--balances", "b.csv"), want)
+		wantError(t, found(t, map[string]string{"b.csv": sheet}, "--operator", treasurer.Checksummed(), "--balances", "b.csv"), want)
 	}
 }
 
@@ -102,7 +102,7 @@ func TestAnEntryThatNobodyCouldUseIsRefusedByItsFile(t *testing.T) {
 		`{"mseh": "a:1"}`:                `e.json: line 1: unknown field "mseh"`,
 		`{"mesh": "a:1", "Mesh": "b:1"}`: "duplicate",
 	} {
-		wantError(t, found(t, map[string]string{"e.json": text}, "e.json", "--fund", treasurer.String()), want)
+		wantError(t, found(t, map[string]string{"e.json": text}, "e.json", "--fund", treasurer.Checksummed()), want)
 	}
 }
 

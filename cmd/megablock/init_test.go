@@ -45,7 +45,7 @@ func filesIn(t *testing.T, dir config.Home) map[string]string {
 func TestNoCommandReplacesAFile(t *testing.T) {
 	source := config.Home(t.TempDir())
 	succeed(t, quietly(t, source, "init"))
-	assemble := []string{"genesis", source.Path(entryFile), "--network", "n", "--fund", format.Address{1}.String()}
+	assemble := []string{"genesis", source.Path(entryFile), "--network", "n", "--fund", format.Address{1}.Checksummed()}
 	for name, args := range map[string][]string{
 		"init":                {"init"},
 		"init --follow":       {"init", "--follow", source.GenesisFile()},

@@ -77,7 +77,7 @@ func (c *cli) keysCommand() *cobra.Command {
 			}
 			return c.show(created)
 		},
-	}, c.joinCommand())
+	}, c.memberCommand(), c.joinCommand())
 	return cmd
 }
 

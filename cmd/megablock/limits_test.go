@@ -20,10 +20,3 @@ func TestAnUnusedReferenceOutlastsManyGaps(t *testing.T) {
 		bug.Errorf("reference 1 was never used, and is stale")
 	}
 }
-
-func TestAnAccountOfSeveralKeysJoinsNoOtherUnderAKeysPrefix(t *testing.T) {
-	bug := knownbug.Expect(t, "keys join takes one account of several keys in sixteen for a key, if it is written with mb1")
-	if status, _ := newDeskOf(t, 1).run(io.Discard, "keys join escrow 2 @alice @"+jointOf(true).Address.Checksummed()); status == 0 {
-		bug.Errorf("it has made an account for which nobody can sign")
-	}
-}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -47,7 +48,7 @@ func (f *moneyFlags) register(cmd *cobra.Command) {
 }
 
 // found gives a spec the twelve's sections of the genesis, its accounts and its founders.
-func (f moneyFlags) found(spec *testnet.Spec) error {
+func (f moneyFlags) found(spec *testnet.Spec, known accounts) error {
 	var funded []format.Address
 	for _, text := range f.fund {
 		address, err := readPayee(text)
@@ -59,13 +60,13 @@ func (f moneyFlags) found(spec *testnet.Spec) error {
 		}
 		funded = append(funded, address)
 	}
-	if err := new(accounts).checkOffices(f.operator); err != nil {
-		return fmt.Errorf("--operator: %w", err)
-	}
 	if f.operator == "" && len(funded) > 0 {
 		f.operator = f.fund[0]
 	}
 	operator, err := readPayee(f.operator)
+	if err == nil && !f.demo {
+		err = known.checkChecksummed(f.operator)
+	}
 	if err != nil {
 		return fmt.Errorf("--operator: %w", err)
 	}
@@ -73,7 +74,7 @@ func (f moneyFlags) found(spec *testnet.Spec) error {
 		spec.Applications, spec.Accounts, spec.Founders = apps.Genesis(len(funded)), funded, funded
 		return nil
 	}
-	assets, err := f.readAssets(operator, funded)
+	assets, err := f.readAssets(known, operator, funded)
 	if err != nil {
 		return err
 	}
@@ -101,7 +102,7 @@ func founders(operator format.Address, assets []ledger.Asset) []format.Address {
 	})
 }
 
-func (f moneyFlags) readAssets(operator format.Address, funded []format.Address) (assets []ledger.Asset, err error) {
+func (f moneyFlags) readAssets(known accounts, operator format.Address, funded []format.Address) (assets []ledger.Asset, err error) {
 	if len(f.assets) == 0 {
 		f.assets = apps.Assets()
 	}
@@ -113,7 +114,7 @@ func (f moneyFlags) readAssets(operator format.Address, funded []format.Address)
 		}
 		if named {
 			a.Issuer, err = readPayee(issuer)
-			if err = errors.Join(err, new(accounts).checkOffices(issuer)); err != nil {
+			if err = cmp.Or(err, known.checkChecksummed(issuer)); err != nil {
 				return nil, fmt.Errorf("--asset %s: %w", name, err)
 			}
 		}

@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 )
 
@@ -95,11 +98,25 @@ func (as accounts) checkOffices(words ...string) error {
 	return nil
 }
 
-// checkGovernors demands a checksum of the address that a motion makes the council, or an operator. Only they could correct a slip.
-func (as accounts) checkGovernors(words []string) error {
-	for i := 1; i < len(words); i++ {
-		if err := as.checkChecksummed(words[i]); err != nil && (words[i-1] == "council" || words[i-1] == "operator") {
-			return err
+// checkBeneficiaries demands a checksum of each address that a motion gives an office or a grant, unless the account has a row, as no slip has.
+func (s *session) checkBeneficiaries(ctx context.Context, words []string, motion []format.Leg) error {
+	var named []format.Address
+	for _, leg := range motion {
+		call, _ := format.ParseCall(leg.Call) // The review refuses what is none.
+		for i, arg := range call.Args {
+			ofNode := call.Method == "rotate" || call.Method == "add" && i <= 2
+			if arg.Kind == format.KindAddress && !ofNode && arg.Address() != (format.Address{}) {
+				named = append(named, arg.Address())
+			}
+		}
+	}
+	for _, word := range words {
+		address, ok := s.accounts.foreignHex(word)
+		if !ok || !slices.Contains(named, address) {
+			continue
+		}
+		if row, _, err := s.Row(ctx, address, client.ReadOptions{}); row == nil || err != nil {
+			return cmp.Or(err, s.accounts.checkChecksummed(word))
 		}
 	}
 	return nil

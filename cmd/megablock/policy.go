@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -28,16 +29,17 @@ func jointAccount(name string, policy format.Policy) account {
 }
 
 func (c *cli) joinCommand() *cobra.Command {
-	return &cobra.Command{
+	var force bool
+	cmd := &cobra.Command{
 		Use:   "join NAME THRESHOLD @KEY...",
 		Short: "Name an account for which any THRESHOLD of some keys must sign",
 		Long: `Its address follows from the threshold and the keys, so it needs no transaction, and whoever joins the same
-keys gets the same address. The keys may be others': write their addresses. One of one names another's key.
-An account of several keys cannot be a member. Its address begins with mbp1, where a key's begins with mb1.`,
-		Example: "  megablock keys join treasury 2 @alice @bob @mb1...",
+keys gets the same address. An account of several keys cannot be a member, and an address does not show whether it is one.
+So write another's key as 'megablock keys member' shows it to its owner. One of one only names an address, which may be any.`,
+		Example: "  megablock keys join treasury 2 @alice @bob @mbk1...",
 		Args:    cobra.MinimumNArgs(3),
 		RunE: func(_ *cobra.Command, args []string) error {
-			policy, err := c.readPolicy(args[1], args[2:])
+			policy, err := c.readPolicy(args[1], args[2:], force)
 			if err != nil {
 				return err
 			}
@@ -51,9 +53,33 @@ An account of several keys cannot be a member. Its address begins with mbp1, whe
 			return c.show(jointAccount(args[0], policy))
 		},
 	}
+	// It is off by default, since what such an account gets can be lost: see journal/bugs/command/joint-account-taken-for-a-key.md.
+	cmd.Flags().BoolVar(&force, "force", false, "take each mb1... for a single key, as for one in a hardware module")
+	return cmd
 }
 
-func (c *cli) readPolicy(threshold string, words []string) (format.Policy, error) {
+type memberView struct {
+	Member string `json:"member"`
+}
+
+func (v memberView) writeText(w io.Writer) { fmt.Fprintln(w, "@"+v.Member) }
+
+func (c *cli) memberCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "member NAME",
+		Short: "Show a key's address as 'keys join' takes it in another home",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			key, err := loadAccountKey(c.home, strings.TrimPrefix(args[0], "@"))
+			if err != nil {
+				return err
+			}
+			return c.show(memberView{format.AddressOf(key).Member()})
+		},
+	}
+}
+
+func (c *cli) readPolicy(threshold string, words []string, force bool) (format.Policy, error) {
 	needed, err := strconv.Atoi(threshold)
 	if err != nil {
 		return format.Policy{}, fmt.Errorf("the threshold is how many of the keys must sign, not %q", threshold)
@@ -71,11 +97,15 @@ func (c *cli) readPolicy(threshold string, words []string) (format.Policy, error
 		if err := known.checkChecksummed(word); err != nil {
 			return format.Policy{}, err
 		}
-		if needed == 1 && len(words) == 1 && !key.IsKey() { // That only names it, and no policy will take the name.
+		if needed == 1 && len(words) == 1 { // That only names it, and no policy will take the name.
 			return format.OneKey(key), nil
 		}
-		if len(known.policy(key).Keys) > 1 || format.NamesSeveralKeys(strings.TrimPrefix(strings.TrimSpace(word), "@")) {
+		text := strings.TrimPrefix(strings.TrimSpace(word), "@")
+		if len(known.policy(key).Keys) > 1 || format.NamesSeveralKeys(text) {
 			return format.Policy{}, fmt.Errorf("%s is several keys itself, and a policy holds only single ones", word)
+		}
+		if declared := format.NamesOneKey(text) && !format.ValidName(text); key.IsKey() && !declared && known.holder(key) == "" && !force {
+			return format.Policy{}, fmt.Errorf("%s may be several keys itself, and then nobody could sign for it here: write what 'megablock keys member NAME' shows its owner", word)
 		}
 		keys = append(keys, key)
 	}

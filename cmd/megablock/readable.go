@@ -65,21 +65,31 @@ func wordsFor(g *genesis.Genesis, args []string, input io.Reader) ([]string, err
 	return list, nil
 }
 
-// checkGrouping refuses an argument that ends one leg and holds another. A script that passes on a customer's text as a payee would pay both.
+// checkGrouping refuses a bundle unless its arguments are all whole legs, or all single words. Otherwise a script that
+// passes on a customer's texts as the values of one leg could be made to send two.
 func checkGrouping(args []string) error {
-	line, start := strings.Join(args, " "), 0
-	spans := wordPattern.FindAllStringIndex(line, -1)
-	for inLeg, i := false, 0; i < len(args); i++ {
-		var own []string // the words that begin in it
-		for start += len(args[i]) + 1; len(spans) > 0 && spans[0][0] < start; spans = spans[1:] {
-			own = append(own, line[spans[0][0]:spans[0][1]])
+	var (
+		bundle, split bool
+		grouped       string // an argument with several words of one leg
+	)
+	line, arg, start, before := strings.Join(args, " "), 0, 0, -1 // before is the argument of the leg's last word
+	for _, span := range wordPattern.FindAllStringIndex(line, -1) {
+		for ; span[0] > start+len(args[arg]); arg++ {
+			start += len(args[arg]) + 1
 		}
-		if comma := slices.Index(own, ","); inLeg && comma >= 0 && (comma > 1 || len(own) > comma+2) {
-			return fmt.Errorf("the argument %.80q ends one leg and holds another: quote whole legs, or single values", args[i])
+		switch {
+		case line[span[0]:span[1]] == ",":
+			bundle, before = true, -1
+			continue
+		case before == arg:
+			grouped = args[arg]
+		case before >= 0:
+			split = true
 		}
-		if len(own) > 0 {
-			inLeg = own[len(own)-1] != ","
-		}
+		before = arg
+	}
+	if bundle && split && grouped != "" {
+		return fmt.Errorf("the argument %.80q has several words, and others have only part of a leg: quote every leg whole, or only single values", grouped)
 	}
 	return nil
 }

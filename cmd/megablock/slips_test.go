@@ -99,7 +99,9 @@ func TestAnAccountOfSeveralKeysJoinsNoOther(t *testing.T) {
 	d.want(1, "several keys itself", join+jointOf(true).Checksummed)
 	d.want(1, "no checksum", join+jointOf(true).Address.String())
 	d.want(1, "is no key", join+jointOf(false).Address.Checksummed())
-	d.want(0, "mbp1", join+addressOf("bank").Checksummed())
+	d.want(0, "mbp1", join+addressOf("bank").Member())
+	d.want(0, "mbp1", "keys join --force pair 2 @alice @"+addressOf("bank").Checksummed())
+	d.want(1, "no key named", "keys member pair")
 	d.want(0, jointOf(true).Address.Checksummed(), "account --timeout 10m "+jointOf(true).Checksummed)
 }
 
@@ -122,8 +124,8 @@ func TestAMistypedAddressGetsNoPower(t *testing.T) {
 	}
 	d.want(0, stranger.Checksummed(), "amend --timeout 10m --json grant @"+stranger.Checksummed()+" 1 1 16")
 	d.want(1, "no checksum", "account lock --from alice "+addressOf("other").String())
-	wantError(t, found(t, nil, "--operator", stranger.String()), "is no key")
-	wantError(t, found(t, nil, "--operator", treasurer.String(), "--asset", "JPY="+stranger.String()), "is no key")
+	wantError(t, found(t, nil, "--operator", stranger.String()), "no checksum")
+	wantError(t, found(t, nil, "--operator", treasurer.Checksummed(), "--asset", "JPY="+stranger.String()), "no checksum")
 }
 
 func TestANameStandsForOneAccount(t *testing.T) {
@@ -165,6 +167,11 @@ func TestAQuotedValueCannotAddALeg(t *testing.T) {
 	}
 	if _, err := wordsFor(g, []string{"ledger", "transfer", "@carol USD 999, ledger", "transfer @carol USD", "1"}, nil); err == nil {
 		t.Error("a payee and an asset have become two payments")
+	}
+	for _, args := range [][]string{{"ledger", "transfer", "@carol USD", "999,", "ledger transfer @carol USD 1"}, {"ledger", "transfer", "@carol USD", "999,ledger", "transfer @carol USD 1"}} {
+		if _, err := wordsFor(g, args, nil); err == nil {
+			t.Errorf("%q have become two payments", args[2:])
+		}
 	}
 	for _, args := range [][]string{{"a b 1, c d 2"}, {"a b 1,", "c d 2, e f"}, {"a", "b", "1,c", "d"}, {"a", "b", `"one, two three"`}, {"a", "b", `"one`, `two, three four"`}} {
 		if _, err := wordsFor(g, args, nil); err != nil {
@@ -226,13 +233,13 @@ func TestOneOfOneNamesAnAccountOfSeveralKeys(t *testing.T) {
 	d.want(0, "", "keys join partner 1 @"+jointOf(false).Checksummed)
 	d.want(0, "applied", pay+"sink pay @partner")
 	d.want(1, "is no key", "keys join escrow 2 @alice @partner")
-	d.want(0, "", "keys join pair 2 @alice @"+addressOf("b").Checksummed())
+	d.want(0, "", "keys join pair 2 @alice @"+addressOf("b").Member())
 	d.want(0, "mbp1", "account --timeout 10m @pair")
 }
 
 func TestAnOperatorsAddressCannotBeMistypedHexadecimal(t *testing.T) {
 	file, joint := filepath.Join(t.TempDir(), "operator.address"), jointOf(false)
-	for text, sound := range map[string]bool{joint.Address.String(): false, joint.Checksummed: true, addressOf("a").String(): true} {
+	for text, sound := range map[string]bool{joint.Address.String(): false, joint.Checksummed: true, keyLikeSlip("a").String(): false} {
 		succeed(t, os.WriteFile(file, []byte(text+"\r\n"), 0o600))
 		if _, err := keyfile.LoadAddress(file); (err == nil) != sound {
 			t.Errorf("%s: %v", text, err)
@@ -241,12 +248,48 @@ func TestAnOperatorsAddressCannotBeMistypedHexadecimal(t *testing.T) {
 }
 
 func TestNoSlipInAStrangersAddressBecomesTheCouncil(t *testing.T) {
-	d, slip := newDeskOf(t, 1), addressOf("board")
-	for slip[0]++; !slip.IsKey(); {
-		slip[0]++
-	}
+	d, slip := newDeskOf(t, 1), keyLikeSlip("board")
 	for _, call := range []string{"set council @", "validator " + d.chain.Genesis.Validators[0].Name + " operator @"} {
 		d.want(1, "no checksum", "amend --timeout 10m "+call+slip.String())
 		d.want(0, addressOf("board").Checksummed(), "amend --timeout 10m --json "+call+addressOf("board").Checksummed())
+	}
+}
+
+func TestAnAccountOfSeveralKeysJoinsNoOtherUnderAKeysPrefix(t *testing.T) {
+	d, bank := newDeskOf(t, 1), jointOf(true).Address.Checksummed()
+	d.want(1, "keys member", "keys join escrow 2 @alice @"+bank)
+	d.want(0, "", "keys join partner 1 @"+bank)
+	d.want(1, "keys member", "keys join pair 2 @alice @partner")
+}
+
+// keyLikeSlip returns a mistyped address that passes for a key.
+func keyLikeSlip(name string) format.Address {
+	slip := addressOf(name)
+	for slip[0]++; !slip.IsKey(); {
+		slip[0]++
+	}
+	return slip
+}
+
+func TestNoHexadecimalSlipGetsAnOfficeOrAGrant(t *testing.T) {
+	d, slip := newDeskOf(t, 1), keyLikeSlip("board").String()
+	for _, call := range []string{"set council @%s", `set "council" @%s`, "grant @%s 1 1 16", "add v9 @alice @alice @%s a:1 http://a:2"} {
+		d.want(1, "no checksum", "amend --timeout 10m --force "+fmt.Sprintf(call, slip))
+	}
+	d.want(0, "applied", pay+"--reference 1 notes write a b")
+	succeed(t, os.Remove(d.home.AccountKeyFile("alice")))
+	d.want(0, "new credit", "amend --timeout 10m grant @"+format.AddressOf(apitest.Key).String()+" 1 1 16") // A slip would have no row.
+	for _, flags := range [][]string{{"--operator", slip}, {"--fund", slip}, {"--operator", treasurer.Checksummed(), "--asset", "JPY=" + slip}} {
+		wantError(t, found(t, nil, flags...), "no checksum")
+	}
+}
+
+func TestAValueThatAsksForHelpIsNoPayment(t *testing.T) {
+	d := newDeskOf(t, 1)
+	for _, line := range []string{pay + "notes write a -h", pay + "--reference 1 notes write --help b", "send pay.json -h", "reference @alice -h", "account give --from alice @bob -h"} {
+		d.want(64, "Usage", line)
+	}
+	for _, line := range []string{"tx -h", "send --help", "account give -h", "help tx", "query notes -h"} {
+		d.want(0, "Usage", line)
 	}
 }

@@ -122,9 +122,9 @@ func TestOperatorsAssembleANetwork(t *testing.T) {
 	specs, err := testnet.LocalNodes(1, 1)
 	Check(t, err)
 	treasury := filepath.Join(dir, "treasury")
-	treasurer := RunJSON[struct{ Address string }](t, "keys", "new", "treasurer", "--home", treasury)
+	treasurer := RunJSON[struct{ Address, Checksummed string }](t, "keys", "new", "treasurer", "--home", treasury)
 
-	assemble := []string{"genesis", "--network", "assembled", "--fund", treasurer.Address, "--out", filepath.Join(dir, "out")}
+	assemble := []string{"genesis", "--network", "assembled", "--fund", treasurer.Checksummed, "--out", filepath.Join(dir, "out")}
 	var homes []config.Home
 	for i, spec := range specs {
 		home := config.Home(filepath.Join(dir, fmt.Sprint("operator", i)))

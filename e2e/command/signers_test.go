@@ -27,7 +27,8 @@ func TestTwoBanksSettleOnceWithKeysThatAreOffline(t *testing.T) {
 	for i := range vaults {
 		vaults[i] = config.Home(t.TempDir())
 		Check(t, os.WriteFile(vaults[i].GenesisFile(), []byte(ReadFile(t, online.GenesisFile())), 0o644))
-		keys += " @" + RunJSON[struct{ Checksummed string }](t, in(vaults[i], "keys new cold")...).Checksummed
+		Run(t, in(vaults[i], "keys new cold")...)
+		keys += " " + Run(t, in(vaults[i], "keys member cold")...)
 	}
 	WantText(t, run("keys join bank 2"+keys), "2 of 3 keys")
 	run("tx --from alice --reference 1 ledger transfer @bank EUR 500")

@@ -80,7 +80,7 @@ func TestPricesAndASuspensionSpareEveryoneElse(t *testing.T) {
 	c := startCouncil(t, 1)
 	home, ctx := "--home="+c.ClientHome(), Patient(t)
 	alice := format.AddressOf(Alice)
-	WantText(t, c.amend(home, "set byte_price 1, application ledger leg_price 50, application exchange state suspended, grant @"+alice.String()+" 0 100000 16"),
+	WantText(t, c.amend(home, "set byte_price 1, application ledger leg_price 50, application exchange state suspended, grant @"+alice.Checksummed()+" 0 100000 16"),
 		"exchange is suspended")
 
 	terms := must.Get(c.Client.Terms(ctx, client.ReadOptions{})).InForce
@@ -190,7 +190,7 @@ func TestAnABCIApplicationIsUpgradedWhileTheOthersGoOn(t *testing.T) {
 func TestStrangersGetNoRoomOnceGrowthHasAPrice(t *testing.T) {
 	c := startCouncil(t, 1)
 	home, alice := "--home="+c.ClientHome(), format.AddressOf(Alice)
-	c.amend(home, "set growth_price 2, application ledger free_growth 16, grant @"+alice.String()+" 0 5000 16")
+	c.amend(home, "set growth_price 2, application ledger free_growth 16, grant @"+alice.Checksummed()+" 0 5000 16")
 	credit := uint64(5000)
 	submit := func(want string, growth uint64, tx client.Transaction) {
 		t.Helper()

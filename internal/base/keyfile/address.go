@@ -21,8 +21,8 @@ func LoadAddress(path string) (address format.Address, _ error) {
 	case err != nil:
 	case address == format.Address{}:
 		err = errors.New("nobody has the key of the zero address")
-	case bytes.EqualFold(text, []byte(address.String())) && !address.IsKey():
-		err = fmt.Errorf("%w: write it as 'megablock keys' shows it", format.ErrNoKey)
+	case bytes.EqualFold(text, []byte(address.String())):
+		err = errors.New("hexadecimal has no checksum, and only the council could undo a slip: write it as 'megablock keys' shows it")
 	}
 	if err != nil {
 		return address, fmt.Errorf("%s must hold one address: %w", path, err)

@@ -5,6 +5,6 @@ Model-run tests at 5083a1bd gave these as leads, each seen once or twice: three 
 - `init --retention 6m` kept six minutes of history, for someone who meant months. The flag now wants `6m0s`. Test: `TestARetentionCannotBeMinutesByMistake`.
 - Two `sign --key` on one file at once lost a seal, since each wrote back what it had read. They now take turns, by a lock on the file. Test: `TestSignersWhoSealOneFileAtOnceLoseNoSeal`.
 - `account --json` gave references as numbers, which jq 1.6 rounds. They are strings now. Test: `TestALargeReferenceIsExactInJSON`.
-- `tx` joins its arguments and splits them again, so a quoted payee with a comma in it became a second payment. An argument that ends one leg and holds another is now refused. Test: `TestAQuotedValueCannotAddALeg`.
+- `tx` joins its arguments and splits them again, so a quoted payee with a comma in it became a second payment. To refuse an argument that ends one leg and holds another was not enough: three values could still share the work. A bundle must now be all whole legs, or all single words. Test: `TestAQuotedValueCannotAddALeg`.
 
 None costs speed or availability.

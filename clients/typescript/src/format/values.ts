@@ -17,12 +17,12 @@ export class Address {
     return this.#ofSeveralKeys;
   }
 
-  /** Takes `mb1…` or `mbp1…`, whose checksum catches slips, or 64 hexadecimal digits. Either may follow an `@`. */
+  /** Takes `mb1…`, `mbp1…` or `mbk1…`, whose checksum catches slips, or 64 hexadecimal digits. Either may follow an `@`. */
   static parse(text: string): Address {
     const bare = text.trim().replace(/^@/, "");
-    if (!/^mbp?1/i.test(bare)) return new Address(unhex(bare, 32));
+    if (!/^mb[pk]?1/i.test(bare)) return new Address(unhex(bare, 32));
     const decoded = bech32m.decodeUnsafe(bare);
-    const bytes = decoded && ["mb", "mbp"].includes(decoded.prefix) && bech32m.fromWordsUnsafe(decoded.words);
+    const bytes = decoded && ["mb", "mbp", "mbk"].includes(decoded.prefix) && bech32m.fromWordsUnsafe(decoded.words);
     wellFormed(bytes, `the address ${bare} fails its checksum`);
     return new Address(bytes, { ofSeveralKeys: decoded.prefix === "mbp" });
   }

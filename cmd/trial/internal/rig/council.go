@@ -112,7 +112,7 @@ func (c *Council) amend(ctx context.Context, phase int) (format.Height, error) {
 	return start, c.count(ctx, c.Client)
 }
 
-func public(key ed25519.PrivateKey) string { return "@" + format.AddressOf(key).String() }
+func public(key ed25519.PrivateKey) string { return "@" + format.AddressOf(key).Checksummed() }
 
 // prepareValidators returns a phase's calls for validators, and makes the keys that those name.
 func (c *Council) prepareValidators(phase int) (calls []string, err error) {

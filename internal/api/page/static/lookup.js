@@ -25,7 +25,7 @@ export function startLookUps(of) {
 function fragmentFor(text) {
   if (/^[0-9a-f]{64}$/i.test(text)) return `#/transaction/${text.toLowerCase()}`;
   if (/^\d[\d,]*$/.test(text)) return `#/height/${text.replaceAll(',', '')}`;
-  if (/^(@|mbp?1\w{58}$)/i.test(text)) return `#/account/${encodeURIComponent(text.replace(/^@/, ''))}`;
+  if (/^(@|mb[pk]?1\w{58}$)/i.test(text)) return `#/account/${encodeURIComponent(text.replace(/^@/, ''))}`;
   return text && `#/state/${encodeURIComponent(text)}`;
 }
 
@@ -179,7 +179,7 @@ function query(application, kind, text) {
 // The node knows no application's keys. The page asks each for the one that is
 // customary, and state lets a person ask for any other.
 async function account(typed, parameters) {
-  if (!/^([0-9a-f]{64}|mbp?1\w+)$/i.test(typed)) throw new Error('An account is mb1…, or @ and 64 hexadecimal digits. “megablock keys” lists your own.');
+  if (!/^([0-9a-f]{64}|mb[pk]?1\w+)$/i.test(typed)) throw new Error('An account is mb1…, or @ and 64 hexadecimal digits. “megablock keys” lists your own.');
   const address = (await import('./client.js')).Address.parse(typed).hex;
   const asked = network.applications.filter(name => !network.singlesOnly?.includes(name));
   const answers = await Promise.all(asked.map(name => query(name, 'key', `account @${address}`).catch(error => error)));
