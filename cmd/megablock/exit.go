@@ -73,7 +73,9 @@ func followsUp(cmd *cobra.Command, args []string) bool {
 	return referenced || namesFollowUp(cmd.Name()) || !cmd.HasParent() && slices.ContainsFunc(args, namesFollowUp)
 }
 
-func namesFollowUp(word string) bool { return word == "send" || word == "receipt" || word == "reference" }
+func namesFollowUp(word string) bool {
+	return word == "send" || word == "receipt" || word == "reference"
+}
 
 // helpedInstead reports whether a command whose status 0 says "applied" was given a payment, and has shown its help.
 func helpedInstead(cmd *cobra.Command) bool {

@@ -65,7 +65,7 @@ func (n *Network) Move(movers []*Node, calls ...string) {
 	for i, v := range movers {
 		StopCleanly(v)
 		v.API, v.Raw = ports[i], RawClient(ports[i])
-		v.Configure(func(c *config.Config) { c.API.Listen = v.NodeSpec.Config().API.Listen })
+		v.Configure(func(c *config.Config) { c.API.Listen = v.Config().API.Listen })
 		Start(v)
 		AwaitReady(v)
 	}
