@@ -64,19 +64,18 @@ func (a Agenda[T]) Next(r Reader, now uint64) (slot Slot, task T, due bool) {
 // step does a portion of a task, within [StepMeter] and [StepOutput], and notes in the task where to go on. It must not
 // go by the leg's sender, or touch the purse. If it panics or exceeds a limit, the whole leg is undone, and no later task
 // runs until that one succeeds or is removed.
+//
+// From [App.KitRules] on, a task may be as large as any record, and the sender buys no growth for the steps: see [Leg.Prepay].
+// Under earlier rules a task of over 62 KB, or a step that adds more than is free, can block the agenda.
 func (a Agenda[T]) Method(step func(leg *Leg, task *T) (done bool)) func(*Leg) error {
 	return Method(func(leg *Leg, _ struct{}) error {
+		advance := a.advanceAsAtFirst
+		if leg.laterKit {
+			advance = a.advance
+		}
 		var steps uint64
-		for ; leg.budget >= 2*StepMeter && leg.output.limit()-leg.output.framed >= StepOutput+4; steps++ {
-			slot, task, due := a.Next(leg, leg.Now)
-			if !due {
-				break
-			}
-			if step(leg, &task) {
-				a.tasks.Delete(leg, slot)
-			} else {
-				a.tasks.Set(leg, slot, task)
-			}
+		for advance(leg, step) {
+			steps++
 		}
 		if steps == 0 {
 			return Reject(CodeNothingDue, "no work is due")
@@ -86,6 +85,43 @@ func (a Agenda[T]) Method(step func(leg *Leg, task *T) (done bool)) func(*Leg) e
 		a.counts.Set(leg, counts)
 		return nil
 	})
+}
+
+// advance makes a step, if a task is due and the leg has enough left for the step and for storing the largest task.
+func (a Agenda[T]) advance(leg *Leg, step func(*Leg, *T) bool) bool {
+	const (
+		meter  = StepMeter + MaxRecordBytes + StepMeter/2 // the last for the index and the counts
+		output = StepOutput*3/2 + 4                       // An event has two bytes at least, and its length then takes one.
+	)
+	if leg.budget < meter || leg.output.limit()-leg.output.framed < output {
+		return false
+	}
+	slot, task, due := a.Next(leg, leg.Now)
+	if !due || leg.budget < meter {
+		return false
+	}
+	if leg.due = true; step(leg, &task) {
+		a.tasks.deleteUnread(leg, slot)
+	} else {
+		a.tasks.setUnread(leg, slot, task)
+	}
+	return true
+}
+
+// advanceAsAtFirst is for the heights before [App.KitRules], whose results must stay.
+func (a Agenda[T]) advanceAsAtFirst(leg *Leg, step func(*Leg, *T) bool) bool {
+	if leg.budget < 2*StepMeter || leg.output.limit()-leg.output.framed < StepOutput+4 {
+		return false
+	}
+	switch slot, task, due := a.Next(leg, leg.Now); {
+	case !due:
+		return false
+	case step(leg, &task):
+		a.tasks.Delete(leg, slot)
+	default:
+		a.tasks.Set(leg, slot, task)
+	}
+	return true
 }
 
 // Query returns the query that says whether work is due, and how many steps there have ever been.

@@ -92,6 +92,7 @@ type Host struct {
 	founders  func() map[Address]bool // or nil
 	schema    []byte                  // or nil
 	trials    trials
+	census    census
 	table     atomic.Pointer[[]byte] // that the last execution has taught its [forecast]
 	// inSpareTime runs what is done for other copies. [Serve] gives that a low priority.
 	inSpareTime func(work func())
@@ -107,6 +108,8 @@ func Open(app App, options Options) (*Host, error) {
 	switch {
 	case app.Run == nil:
 		return nil, fmt.Errorf("application %s has no Run function", app.Name)
+	case app.KitRules > app.newestRules():
+		return nil, fmt.Errorf("application %s has KitRules %d, and so needs Rules of at least that", app.Name, app.KitRules)
 	case options.Genesis == nil:
 		return nil, errors.New("an application needs the network's genesis")
 	case options.Keep < 0:
@@ -171,6 +174,9 @@ func Open(app App, options Options) (*Host, error) {
 		err := fmt.Errorf("the first state of %s takes %d bytes, and its limit is %d: give it App.Room, or more max_growth in the genesis", app.Name, info.Usage.Bytes, h.limit)
 		return nil, errors.Join(err, h.Close())
 	}
+	if app.Recount != nil {
+		h.census = takeCensus(options)
+	}
 	return h, nil
 }
 
@@ -202,8 +208,13 @@ func (h *Host) Info(context.Context) (protocol.Info, error) {
 	return info, err
 }
 
-// Describe returns the application's schema, which is the same under all its rules.
-func (h *Host) Describe(context.Context, uint64) ([]byte, error) { return h.schema, nil }
+// Describe returns the application's schema under some rules.
+func (h *Host) Describe(_ context.Context, rules uint64) ([]byte, error) {
+	if h.schema == nil || rules >= h.app.newestRules() {
+		return h.schema, nil
+	}
+	return h.app.describe(rules).Encode()
+}
 
 // Seal returns a version's root.
 func (h *Host) Seal(_ context.Context, version protocol.Version) (format.Hash, error) {

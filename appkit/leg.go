@@ -20,6 +20,10 @@ type Leg struct {
 	args   []byte
 	purse  format.Purse
 	output output
+
+	laterKit bool   // see [App.KitRules]
+	prepaid  uint64 // bytes, by [Leg.Prepay]
+	due      bool   // it has made steps of an [Agenda], whose growth is not its sender's to buy
 	state
 }
 
@@ -34,6 +38,10 @@ func (l *Leg) Args() (format.Values, error) {
 	}
 	return args, nil
 }
+
+// Prepay counts bytes toward the growth that the leg's transaction must buy, where room has a price. Call it
+// for the records that a task will add, since nobody pays for those when it falls due. See [RecordOverhead].
+func (l *Leg) Prepay(bytes uint64) { l.prepaid = Add(l.prepaid, bytes) }
 
 // A Portion says how much of an asset to take from the purse. As an argument it
 // is a number or the word "all", which lets a leg spend an amount that its sender

@@ -36,9 +36,9 @@ func roomOf(app *App, options Options) uint64 {
 	return app.Room(uint64(options.Genesis.Accounts.Count))
 }
 
-// checkGrowth judges a leg that may add so many bytes.
-func checkGrowth(before, after trie.Size, most uint64) *Rejection {
-	if after.Bytes > before.Bytes && uint64(after.Bytes-before.Bytes) > most {
+// checkGrowth judges a leg that may add so many bytes, with those that it prepays.
+func checkGrowth(before, after trie.Size, prepaid, most uint64) *Rejection {
+	if prepaid > most || after.Bytes > before.Bytes && uint64(after.Bytes-before.Bytes) > most-prepaid {
 		return errNoGrowth
 	}
 	return nil
@@ -93,8 +93,8 @@ func (e *execution) checkSize(item *protocol.Item, leg protocol.Leg, before trie
 	if e.founders != nil && sizeLimit(after.Bytes) > e.limit {
 		rejection = e.limit.checkReserve(before, after, item.LegGrowth != nil || e.founders()[*cmp.Or(leg.Sender, &item.Sender)])
 	}
-	if rejection == nil && item.LegGrowth != nil {
-		return checkGrowth(before, after, *item.LegGrowth)
+	if rejection == nil && item.LegGrowth != nil && !e.runner.leg.due {
+		return checkGrowth(before, after, e.runner.leg.prepaid, *item.LegGrowth)
 	}
 	return rejection
 }

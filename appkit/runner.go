@@ -46,7 +46,7 @@ func (r *runner) runLeg(v view, sender Address, in protocol.Leg, single bool) (f
 	}
 	*leg = Leg{
 		Method: method, Sender: sender, Height: r.height, Now: r.now, Rules: r.rules,
-		app: r.app.Name, args: args, purse: in.Purse, output: leg.output,
+		app: r.app.Name, args: args, purse: in.Purse, output: leg.output, laterKit: r.app.laterKit(r.rules),
 		state: state{view: v, budget: MeterLimit, scratch: leg.scratch},
 	}
 	switch rejection := r.guard(&leg.state, func() error { return r.app.Run(leg) }); {

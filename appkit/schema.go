@@ -40,13 +40,40 @@ type AssetDecimals int
 
 func (d AssetDecimals) declare(s *schema.Schema) { s.AssetDecimals = int(d) }
 
-// Describe returns the application's schema, or nil if [App.Schema] is.
-func (app App) Describe() *schema.Schema {
+// DeclaredSince leaves a declaration out of the schema under earlier rules, so that this keeps the hash that the charter has for it.
+func DeclaredSince(rules uint64, d Declaration) Declaration { return later{d, rules} }
+
+type later struct {
+	Declaration
+	rules uint64
+}
+
+// under returns the declarations that exist under some rules.
+func (s Schema) under(rules uint64) (kept Schema) {
+	for _, d := range s {
+		switch d := d.(type) {
+		case Schema:
+			kept = append(kept, d.under(rules))
+		case later:
+			if rules >= d.rules {
+				kept = append(kept, Schema{d.Declaration}.under(rules))
+			}
+		default:
+			kept = append(kept, d)
+		}
+	}
+	return kept
+}
+
+// Describe returns the application's schema under its newest rules, or nil if [App.Schema] is.
+func (app App) Describe() *schema.Schema { return app.describe(app.newestRules()) }
+
+func (app App) describe(rules uint64) *schema.Schema {
 	if app.Schema == nil {
 		return nil
 	}
 	s := new(schema.Schema)
-	app.Schema.declare(s)
+	app.Schema.under(rules).declare(s)
 	for _, entries := range []schema.Entries{s.Tables, s.Events} {
 		slices.SortFunc(entries, byName)
 	}

@@ -62,6 +62,27 @@ func (t *SortedTable[K, R]) Delete(w Writer, key K) {
 	}
 }
 
+// setUnread and deleteUnread ask the index whether there is a record, which for a large one costs less than reading it.
+func (t *SortedTable[K, R]) setUnread(w Writer, key K, record R) {
+	if !t.indexed(w, key) {
+		t.insert(w, key)
+	}
+	t.records.Set(w, key, record)
+}
+
+func (t *SortedTable[K, R]) deleteUnread(w Writer, key K) {
+	if t.indexed(w, key) {
+		t.remove(w, key)
+		t.records.Delete(w, key)
+	}
+}
+
+func (t *SortedTable[K, R]) indexed(r Reader, key K) bool {
+	path := t.descend(r, key)
+	_, found := slices.BinarySearchFunc(path[len(path)-1].keys, key, t.records.key.compare)
+	return found
+}
+
 // From yields the records from a key on, in order. The meter bounds a scan, so keep the key at which to go on.
 // The loop may change the table: it then skips what it has deleted, and may or may not see what it has added.
 func (t *SortedTable[K, R]) From(r Reader, first K) iter.Seq2[K, R] {

@@ -22,8 +22,10 @@ var (
 	everyone = append(slices.Clone(funded), "dave", "erin")
 )
 
-func start(t testing.TB) *appkittest.Network {
-	network, err := appkittest.New(appkittest.Config{Apps: apps.All(), Sections: apps.Genesis(len(funded)), Accounts: funded})
+func start(t testing.TB) *appkittest.Network { return startWith(t, apps.All()) }
+
+func startWith(t testing.TB, all []appkit.App) *appkittest.Network {
+	network, err := appkittest.New(appkittest.Config{Apps: all, Sections: apps.Genesis(len(funded)), Accounts: funded})
 	if err != nil {
 		t.Fatal(err)
 	}

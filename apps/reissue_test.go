@@ -1,14 +1,14 @@
 package apps_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 )
 
 func TestAPaymentForASettledInvoiceReachesNoNewOne(t *testing.T) {
-	bug := knownbug.Expect(t, "a payment that is under way reaches a new invoice with the same reference")
 	network := start(t)
 	network.Play(t, `
 		dave: invoices issue 7 @bob 500 60 0
@@ -21,6 +21,31 @@ func TestAPaymentForASettledInvoiceReachesNoNewOne(t *testing.T) {
 	network.Run("dave", leg("invoices", "issue", reference, network.Address("erin").Value(), amount, format.Uint(60), format.Uint(0)))
 	outcome, _ := network.Run("bob", leg("ledger", "withdraw", format.Text("USD"), amount), leg("invoices", "pay", network.Address("dave").Value(), reference, amount))
 	if outcome.Status == format.Applied {
-		bug.Errorf("Bob has paid Erin's invoice")
+		t.Errorf("Bob has paid Erin's invoice")
+	}
+}
+
+// Half of the references agree in their low bits, and so lie on one long path of pages.
+func TestTheReferenceOfALapsedObjectStaysTaken(t *testing.T) {
+	t.Parallel()
+	network := start(t)
+	for app, create := range map[string]string{"auction": "list %d 60 0", "invoices": "issue %d @bob 1 60 0", "escrow": "open %d @bob @carol 60 0"} {
+		each := func(want string) {
+			for i := uint64(1); i <= 40; i++ {
+				for _, reference := range []uint64{i - 1, i << 58} {
+					if outcome := network.Send("dave", app+" "+fmt.Sprintf(create, reference)); outcome.Code != want {
+						t.Fatalf("%s %d is %v, and not %q", app, reference, outcome, want)
+					}
+				}
+			}
+		}
+		each("")
+		network.Wait(time.Minute)
+		each("taken")
+		for range 40 {
+			network.Send("erin", app+" tidy")
+		}
+		network.Play(t, fmt.Sprintf("dave: %s "+create, app, 99))
+		each("taken")
 	}
 }

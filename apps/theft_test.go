@@ -35,7 +35,8 @@ func TestAPaymentCannotReachAStrangersObject(t *testing.T) {
 }
 
 func TestADealCannotBeSwappedUnderWhoeverFundsIt(t *testing.T) {
-	start(t).Play(t, `
+	// From rules 2 on, no second deal can have the reference at all.
+	startWith(t, underRules1()).Play(t, `
 		erin: escrow open 7 @dave @carol 60 0
 		wait 60s
 		erin: escrow open 7 @erin @carol 60 0

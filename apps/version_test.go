@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/appkit/appkittest"
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
@@ -23,8 +24,26 @@ import (
 // A second digest pins the outputs and the schema, whose hash is in the charter.
 func TestResultsChangeOnlyWithTheVersion(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	checkResults(t, apps.All())
+}
+
+func TestRules1KeepTheResultsOfVersion2(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	checkResults(t, underRules1())
+}
+
+func underRules1() []appkit.App {
+	all := apps.All()
+	for i := range all {
+		all[i].Version, all[i].Rules, all[i].KitRules = "2", 1, 0
+	}
+	return all
+}
+
+func checkResults(t *testing.T, all []appkit.App) {
 	recorded := strings.Split(script(t, "versions"), "\n")
-	for _, app := range apps.All() {
+	for _, app := range all {
 		limit := uint64(genesis.DefaultMaxGrowth)
 		if app.Room != nil {
 			limit += app.Room(uint64(len(funded)))
@@ -32,7 +51,7 @@ func TestResultsChangeOnlyWithTheVersion(t *testing.T) {
 		digest, outputs := sha256.New(), sha256.New()
 		outputs.Write(must.Get(app.Describe().Encode()))
 		fmt.Fprintln(digest, limit, appkit.RecordOverhead, appkit.MeterLimit)
-		transcribe(t, digest, outputs, app.Name)
+		transcribe(t, startWith(t, all), digest, outputs, app.Name)
 		line := fmt.Sprintf("%s %s %.8x %.8x %s", app.Name, app.Version, digest.Sum(nil), outputs.Sum(nil), strings.Join(methods(t, app.Name), " "))
 		if !slices.Contains(recorded, line) {
 			t.Errorf("testdata/versions.txt lacks this line, and says what to do:\n%s", line)
@@ -42,8 +61,7 @@ func TestResultsChangeOnlyWithTheVersion(t *testing.T) {
 
 // transcribe writes every outcome and root of an application's script. Before each
 // transaction it tries text beyond ASCII in place of each word in turn.
-func transcribe(t *testing.T, w, outputs io.Writer, app string) {
-	network := start(t)
+func transcribe(t *testing.T, network *appkittest.Network, w, outputs io.Writer, app string) {
 	send := func(sender, legs string) {
 		outcome := network.Send(sender, strings.Split(legs, ";")...)
 		fmt.Fprintf(w, "%d %d %s %x %s\n", outcome.Status, outcome.Leg, outcome.Code, outcome.Reason, network.Root(app))

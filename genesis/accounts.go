@@ -63,9 +63,26 @@ var ErrListedTwice = errors.New("an account is listed twice")
 // CheckAccounts fails if the file of a genesis that came from [Load] lists an address twice.
 // Applications would count its funds twice, and nobody would hold the second.
 func (g *Genesis) CheckAccounts() error {
+	return eachRepeat(g.eachAccount, func(a format.Address) error { return fmt.Errorf("%s: %w: %s", g.AccountsPath(), ErrListedTwice, a) })
+}
+
+// Repeats returns how many of a list's entries an earlier one equals. Only a chain that an earlier release founded can have any.
+func Repeats(accounts []format.Address) (repeats uint64) {
+	each := func(visit func(format.Address) error) error {
+		for _, a := range accounts {
+			_ = visit(a) // Nothing here fails.
+		}
+		return nil
+	}
+	_ = eachRepeat(each, func(format.Address) error { repeats++; return nil })
+	return repeats
+}
+
+// eachRepeat passes to found every address that each has visited before.
+func eachRepeat(each func(visit func(format.Address) error) error, found func(format.Address) error) error {
 	// The file may have gigabytes, so the first pass keeps only a hash of each address.
 	seed, hashes := maphash.MakeSeed(), []uint64(nil)
-	err := g.eachAccount(func(a format.Address) error {
+	err := each(func(a format.Address) error {
 		hashes = append(hashes, maphash.Comparable(seed, a))
 		return nil
 	})
@@ -79,9 +96,9 @@ func (g *Genesis) CheckAccounts() error {
 	if err != nil || len(repeated) == 0 {
 		return err
 	}
-	return g.eachAccount(func(a format.Address) error {
+	return each(func(a format.Address) error {
 		if seen[a] {
-			return fmt.Errorf("%s: %w: %s", g.AccountsPath(), ErrListedTwice, a)
+			return found(a)
 		}
 		if repeated[maphash.Comparable(seed, a)] {
 			seen[a] = true

@@ -64,7 +64,7 @@ func (n *Network) propose(t *testing.T, o *order.Ordering, r *rand.Rand) format.
 				parent = n.apps[call.Part].version
 			}
 			response := must(n.apps[call.Part].Execute(t.Context(), protocol.ExecuteRequest{
-				Parent: parent, Rewind: call.Rewind, Height: o.Height, Time: n.now.UnixMilli(), Items: call.Items, Rules: 1,
+				Parent: parent, Rewind: call.Rewind, Height: o.Height, Time: n.now.UnixMilli(), Items: call.Items, Rules: n.apps[call.Part].rules,
 			}))
 			versions[call.Part] = response.Version
 			replies = append(replies, schedule.Reply{Results: response.Results})
@@ -77,7 +77,7 @@ func (n *Network) propose(t *testing.T, o *order.Ordering, r *rand.Rand) format.
 func (n *Network) settle(t *testing.T, height format.Height, s *order.Settlement) {
 	for part, app := range n.apps {
 		share := s.Work[part].Legs
-		response := must(app.Execute(t.Context(), protocol.ExecuteRequest{Parent: app.version, Height: height, Time: n.now.UnixMilli(), Items: share.Items, Rules: 1}))
+		response := must(app.Execute(t.Context(), protocol.ExecuteRequest{Parent: app.version, Height: height, Time: n.now.UnixMilli(), Items: share.Items, Rules: app.rules}))
 		if bundle.Digest(response.Results) != bundle.Digest(share.Claimed) {
 			t.Fatalf("%s does not return what the transcript claims", n.genesis.Applications[part].Name)
 		}

@@ -13,7 +13,7 @@ import (
 
 // App is the exchange.
 var App = appkit.App{
-	Name: "exchange", Version: "2", Genesis: genesis, Room: rule.RoomForAccounts,
+	Name: "exchange", Version: "3", Rules: 2, KitRules: 2, Genesis: genesis, Room: rule.RoomForAccounts,
 	Run: appkit.Methods{
 		"trade":   appkit.Returning(trade),
 		"swap":    appkit.Returning(swap),

@@ -106,3 +106,19 @@ func demonstrate(g *appkit.Genesis) error {
 	supply.Set(g, asset.Each(appkit.Mul(uint64(len(g.Accounts)), funding)))
 	return nil
 }
+
+// recounted is how many repeats of an account have been taken out of the supply.
+var recounted = appkit.NewCell[uint64]("recounted")
+
+// recount takes out of the supply what [demonstrate] has counted for accounts that are listed again, which nobody holds.
+func recount(w appkit.Writer, listed, repeats uint64) {
+	if recounted.Get(w) != 0 || issuer.Get(w) == (appkit.Address{}) {
+		return
+	}
+	all := supply.Get(w)
+	for id := range all {
+		all[id] -= repeats * asset.FundingAmong(int(listed))
+	}
+	supply.Set(w, all)
+	recounted.Set(w, repeats)
+}

@@ -9,7 +9,7 @@ import (
 
 // App is the ledger.
 var App = appkit.App{
-	Name: "ledger", Version: "2", Genesis: genesis, Room: rule.RoomForAccounts,
+	Name: "ledger", Version: "3", Rules: 2, KitRules: 2, Genesis: genesis, Recount: recount, Room: rule.RoomForAccounts,
 	Run: appkit.Methods{
 		"transfer": appkit.Method(transfer),
 		"withdraw": appkit.Method(withdraw),
@@ -18,7 +18,7 @@ var App = appkit.App{
 		"burn":     appkit.Method(burn),
 	}.Run,
 	Query:  appkit.Queries{"balance": appkit.Answer(balance)}.Run,
-	Schema: appkit.Schema{accounts, issuer, supply, issuers, holdings, issued, rule.Took, appkit.AssetDecimals(Decimals)},
+	Schema: appkit.Schema{accounts, issuer, supply, issuers, holdings, issued, appkit.DeclaredSince(2, recounted), rule.Took, appkit.AssetDecimals(Decimals)},
 }
 
 type payment struct {

@@ -13,7 +13,7 @@ import (
 
 // App is lending.
 var App = appkit.App{
-	Name: "lending", Version: "2", Genesis: genesis, Room: rule.RoomForAccounts,
+	Name: "lending", Version: "3", Rules: 2, KitRules: 2, Genesis: genesis, Room: rule.RoomForAccounts,
 	Run: appkit.Methods{
 		"supply":    inMarket(supply),
 		"withdraw":  inMarket(withdraw),

@@ -11,7 +11,7 @@ import (
 
 // App is the loyalty scheme.
 var App = appkit.App{
-	Name: "loyalty", Version: "2", Genesis: till.Genesis(genesis),
+	Name: "loyalty", Version: "3", Rules: 2, KitRules: 2, Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
 		"visit":    registry.Method(cards, visit),
 		"purchase": registry.Returning(cards, purchase),

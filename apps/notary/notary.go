@@ -15,7 +15,7 @@ import (
 
 // App is the notary.
 var App = appkit.App{
-	Name: "notary", Version: "2", Genesis: till.Genesis(genesis),
+	Name: "notary", Version: "3", Rules: 2, KitRules: 2, Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
 		"stamp":   registry.Returning(books, stamp),
 		"certify": registry.Returning(books, certify),

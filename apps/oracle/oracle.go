@@ -14,7 +14,7 @@ import (
 
 // App is the oracle.
 var App = appkit.App{
-	Name: "oracle", Version: "2", Genesis: till.Genesis(genesis),
+	Name: "oracle", Version: "3", Rules: 2, KitRules: 2, Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
 		"report":  registry.Method(feeds, report),
 		"fund":    registry.Method(feeds, fund),

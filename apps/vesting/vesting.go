@@ -12,7 +12,7 @@ import (
 
 // App is the vesting service.
 var App = appkit.App{
-	Name: "vesting", Version: "2", Genesis: till.Genesis(genesis),
+	Name: "vesting", Version: "3", Rules: 2, KitRules: 2, Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
 		"grant":   appkit.Method(create),
 		"fund":    owned.Method(grants, fund),

@@ -13,7 +13,7 @@ import (
 
 // App is the voting service.
 var App = appkit.App{
-	Name: "voting", Version: "2", Genesis: till.Genesis(genesis),
+	Name: "voting", Version: "3", Rules: 2, KitRules: 2, Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
 		"signal":  registry.Method(polls, signal),
 		"vote":    registry.Method(polls, vote),

@@ -25,7 +25,7 @@ func TestANewNetworkHasACouncilWithNoStepByHand(t *testing.T) {
 	Check(t, os.WriteFile(n.Nodes[0].Home.OperatorAddressFile(), []byte("\ufeff"+format.AddressOf(cold).Checksummed()+"\r\n"), 0o644))
 	Start(n.Nodes...)
 	AwaitReady(n.Nodes...)
-	if c := n.AwaitCharter(HasEveryOperator); c.Applications[1].Rules != 1 || c.Operators[0].Key != format.AddressOf(cold) {
+	if c := n.AwaitCharter(HasEveryOperator); c.Applications[1].Rules != 2 || c.Operators[0].Key != format.AddressOf(cold) {
 		t.Errorf("the charter is %+v", c)
 	}
 

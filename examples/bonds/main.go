@@ -10,7 +10,7 @@ import (
 func main() { appkit.Main(app) }
 
 var app = appkit.App{
-	Name: "bonds", Version: "1",
+	Name: "bonds", Version: "2", Rules: 2, KitRules: 2,
 	Run: appkit.Methods{
 		"issue":    appkit.Method(issue),
 		"transfer": appkit.Method(transfer),

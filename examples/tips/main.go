@@ -7,7 +7,7 @@ import "tidewater.example/megablock/appkit"
 func main() { appkit.Main(app) }
 
 var app = appkit.App{
-	Name: "tips", Version: "1",
+	Name: "tips", Version: "1", KitRules: 1,
 	Run: appkit.Methods{
 		"tip":     appkit.Method(tip),
 		"collect": appkit.Returning(collect),

@@ -1,5 +1,5 @@
 // Package owned keeps the objects that anyone may create: deals, lots, invoices
-// and grants. It holds two rules.
+// and grants. It holds three rules.
 //
 // An object's ID is its creator's address and a number of the creator's choice.
 // So the ID is known before the object exists, and nobody else can take it: a
@@ -7,6 +7,9 @@
 //
 // An object lapses at the time that its creator chose, and only if it has never
 // been paid into. Nothing that a stranger does brings that time nearer.
+//
+// From rules 2 on, an ID names one object for ever. So a payment, a bid or a
+// verdict that was signed for one cannot reach another, however late it comes.
 package owned
 
 import (
@@ -16,8 +19,7 @@ import (
 	"tidewater.example/megablock/apps/internal/rule"
 )
 
-// An ID is the arguments "@creator reference". Once an object is gone its creator
-// may use the ID again, so a payment that can go to anyone else must name them too.
+// An ID is the arguments "@creator reference". Under rules 0 and 1 its creator may use it again once the object is gone.
 type ID struct {
 	creator   appkit.Address
 	reference uint64
@@ -45,8 +47,10 @@ func NewTable[R any](noun string) Table[R] {
 	return Table[R]{noun, appkit.NewTable[ID, record[R]](noun), expiry.NewQueue[ID]()}
 }
 
-// Schema returns the tables of the objects and of their queue.
-func (t Table[R]) Schema() appkit.Schema { return appkit.Schema{t.records, t.lapsing.Schema()} }
+// Schema returns the tables of the objects, of their queue, and of the IDs of those that are gone.
+func (t Table[R]) Schema() appkit.Schema {
+	return appkit.Schema{t.records, t.lapsing.Schema(), appkit.DeclaredSince(retiringRules, retired)}
+}
 
 // Fill stores the operator's standing objects.
 func (t Table[R]) Fill(g *appkit.Genesis, operator appkit.Address, object R) {
@@ -61,13 +65,16 @@ func After(leg *appkit.Leg, seconds uint64) (uint64, error) {
 	return appkit.Add(leg.Now, seconds), rule.Positive("the duration", seconds)
 }
 
-// Create stores an object of the sender's, or rejects if the reference is in use.
+// Create stores an object of the sender's, or rejects if the reference is or was in use.
 // It lapses at a time from [After], or [Never].
 func (t Table[R]) Create(leg *appkit.Leg, reference, lapses uint64, object R) error {
 	id := ID{leg.Sender, reference}
 	old, stored := t.records.Lookup(leg, id)
 	if stored && !old.lapsed(leg.Now) {
 		return appkit.Reject(rule.Taken, "the sender already has %s %d", t.noun, reference)
+	}
+	if leg.Rules >= retiringRules && (stored || isRetired(leg, id)) {
+		return appkit.Reject(rule.Taken, "the sender has had %s %d: use a new reference", t.noun, reference)
 	}
 	t.records.Set(leg, id, record[R]{lapses, object})
 	if stored || lapses == Never {
@@ -87,10 +94,16 @@ func (t Table[R]) Tidy(leg *appkit.Leg, _ struct{}) error {
 func (t Table[R]) examine(leg *appkit.Leg, id ID) bool {
 	r := t.records.Get(leg, id)
 	if r.lapsed(leg.Now) {
-		t.records.Delete(leg, id)
+		t.delete(leg, id)
 		return false
 	}
 	return r.lapses != Never
+}
+
+func (t Table[R]) delete(leg *appkit.Leg, id ID) {
+	if t.records.Delete(leg, id); leg.Rules >= retiringRules {
+		retire(leg, id)
+	}
 }
 
 // Find returns an object, or rejects.
@@ -147,7 +160,7 @@ func Returning[R, A, V any](t Table[R], change func(*appkit.Leg, *Object[R], A) 
 			return values, err
 		}
 		if o.deleted {
-			t.records.Delete(leg, a.id)
+			t.delete(leg, a.id)
 		} else {
 			t.records.Set(leg, a.id, record[R]{o.lapses, o.Value})
 		}

@@ -68,6 +68,11 @@ func (r *replay) effectOf(tx *format.Tx, time int64, charter *model.Charter) (ef
 		r.findings.violate(record.RuleModel, "%s ran in %s, which was suspended from height %d", tx.ID, tx.Legs[outcome.Leg].App, charter.Start)
 	}
 	if charter.Part(tx.Legs[0].App) < len(r.genesis.Applications) {
+		for _, leg := range tx.Legs {
+			if part := charter.Part(leg.App); part >= 0 && part < len(r.genesis.Applications) {
+				r.model.SetRules(leg.App, charter.Applications[part].Rules)
+			}
+		}
 		effect = r.model.Run(tx, time)
 	} else {
 		effect = r.counter.Run()

@@ -122,7 +122,7 @@ func UnderRules(rules uint64, output format.Output) format.Output {
 	switch rules {
 	case 0:
 		return format.Output{}
-	case 1:
+	case 1, NewestRules:
 		return output
 	}
 	values, events := output.Lists()

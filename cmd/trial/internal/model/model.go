@@ -69,6 +69,7 @@ type application struct {
 	methods map[string]method
 	tables  []store
 	issuer  bool
+	rules   uint64
 	// books is the worth of all its records, and holdings what has come in
 	// through purses, which is all that a node knows.
 	books, holdings Amounts
@@ -99,7 +100,7 @@ func New(g *genesis.Genesis, accounts []format.Address) (*Model, error) {
 		if section.Name != founder.name {
 			return nil, fmt.Errorf("model: application %d is %s, not %s", i, section.Name, founder.name)
 		}
-		app := &application{model: m, name: founder.name, methods: map[string]method{}}
+		app := &application{model: m, name: founder.name, rules: NewestRules, methods: map[string]method{}}
 		for a, asset := range Assets {
 			app.holdings[a] = section.Holdings[asset]
 		}
@@ -111,6 +112,12 @@ func New(g *genesis.Genesis, accounts []format.Address) (*Model, error) {
 	}
 	return m, nil
 }
+
+// NewestRules are the newest that the document describes, and those that an application starts under.
+const NewestRules = 2
+
+// SetRules puts one of the twelve under some rules.
+func (m *Model) SetRules(app string, rules uint64) { m.app(app).rules = rules }
 
 // funding returns the document's F.
 func (m *Model) funding() uint64 {

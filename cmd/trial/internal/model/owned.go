@@ -1,6 +1,10 @@
 package model
 
-import "tidewater.example/megablock/format"
+import (
+	"slices"
+
+	"tidewater.example/megablock/format"
+)
 
 // A queue is the keys "queue" and "queued".
 type queue[K any] struct {
@@ -51,7 +55,35 @@ func (r ownedRecord[R]) hasLapsed(now uint64) bool { return 0 < r.Lapses && r.La
 // owned is the objects of an application in which senders create them.
 type owned[R any] struct {
 	*table[ownedID, ownedRecord[R]]
-	queue queue[ownedID]
+	queue   queue[ownedID]
+	retired *table[ownedID, retiredPage] // by creator and page
+}
+
+type retiredPage struct {
+	Count      uint64
+	References [16]uint64
+}
+
+// pageFor returns the page at which the search for a reference ends, and whether that has it.
+func (o owned[R]) pageFor(id ownedID) (ownedID, bool) {
+	key := ownedID{id.Creator, 1}
+	for bit := 0; ; bit++ {
+		page := o.retired.get(key)
+		if has := slices.Contains(page.References[:page.Count], id.Reference); has || page.Count < 16 {
+			return key, has
+		}
+		key.Reference = key.Reference<<1 | id.Reference>>bit&1
+	}
+}
+
+// end deletes an object, and from rules 2 on retires its reference.
+func (o owned[R]) end(id ownedID) {
+	if o.delete(id); o.app.rules >= 2 {
+		key, _ := o.pageFor(id)
+		page := o.retired.get(key)
+		page.References[page.Count] = id.Reference
+		o.retired.set(key, retiredPage{page.Count + 1, page.References})
+	}
 }
 
 // newOwned returns a table in which the operator's objects 0 to 1023 start as
@@ -63,6 +95,8 @@ func newOwned[R any](app *application, name string, first R, worth func(R) Amoun
 	return owned[R]{
 		table: newTable(app, name, atGenesis, func(r ownedRecord[R]) Amounts { return worth(r.Object) }),
 		queue: newQueue[ownedID](app),
+
+		retired: newTable(app, "retired", func(ownedID) (none retiredPage, _ bool) { return none, false }, nil),
 	}
 }
 
@@ -71,6 +105,8 @@ func (o owned[R]) create(l *leg, lapses uint64, object R) {
 	id := ownedID{l.sender, l.uint(0)}
 	old, recorded := o.lookup(id)
 	require(!recorded || old.hasLapsed(l.now), "taken")
+	_, retired := o.pageFor(id)
+	require(o.app.rules < 2 || !recorded && !retired, "taken")
 	o.set(id, ownedRecord[R]{lapses, object})
 	if recorded || lapses == 0 {
 		return
@@ -84,7 +120,7 @@ func (o owned[R]) tidy(l *leg) {
 		oldest := o.queue.pop()
 		switch r := o.get(oldest); {
 		case r.hasLapsed(l.now):
-			o.delete(oldest)
+			o.end(oldest)
 		case r.Lapses != 0:
 			o.queue.push(oldest)
 		}
@@ -101,7 +137,7 @@ func (o owned[R]) update(steps func(*leg, *R) (stays bool)) func(*leg) {
 		require(!r.hasLapsed(l.now), "not_found")
 		before := l.purse.Coins
 		if !steps(l, &r.Object) {
-			o.delete(id)
+			o.end(id)
 			return
 		}
 		for a, after := range l.purse.Coins {

@@ -1,0 +1,41 @@
+package appkit
+
+import (
+	"os"
+	"path/filepath"
+
+	"tidewater.example/megablock/genesis"
+)
+
+// distinctMark is an empty file in an application's directory. It spares later starts the count, which sorts all accounts.
+const distinctMark = "accounts-are-distinct"
+
+// A census is what [App.Recount] needs to know of the genesis's accounts.
+type census struct {
+	listed, repeats uint64
+	err             error // It stops only the rules that need the count.
+}
+
+func takeCensus(options Options) (c census) {
+	accounts, mark := options.Accounts, filepath.Join(options.Dir, distinctMark)
+	if _, err := os.Stat(mark); err == nil && options.Dir != "" {
+		return c
+	}
+	if accounts == nil {
+		var file mappedFile
+		defer file.evict()
+		accounts, c.err = options.Genesis.ReadAccounts(file.read)
+	}
+	c.listed, c.repeats = uint64(len(accounts)), genesis.Repeats(accounts)
+	if c.err == nil && c.repeats == 0 && options.Dir != "" {
+		_ = os.WriteFile(mark, nil, 0o600) // Without it the next start counts again.
+	}
+	return c
+}
+
+// recount runs [App.Recount] before a leg, on a meter of its own, and at no cost to the sender.
+func (e *execution) recount() {
+	if e.census.repeats > 0 {
+		e.runner.app.Recount(&Genesis{state: state{view: e, budget: MeterLimit}}, e.census.listed, e.census.repeats)
+	}
+}
