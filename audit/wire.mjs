@@ -58,13 +58,14 @@ export function signedBy(pub, message, signature) {
 }
 export function genesisHash(g) { // of a genesis as `testnet` writes it: whole milliseconds, amounts under 2^53, and no `config`
   const list = (xs = [], f) => cat(uint(xs.length), ...xs.map(f)), ms = Date.parse(g.time), [, n, unit] = g.block_interval.match(/^(\d+)(ms|s)$/);
-  return hex(H("G", bytes(g.network), uint(Math.floor(ms / 1000)), uint((ms % 1000) * 1e6), uint(n * (unit === "s" ? 1e9 : 1e6)), uint(g.window), +!!g.quarantine,
+  const inner = H("G", bytes(g.network), uint(Math.floor(ms / 1000)), uint((ms % 1000) * 1e6), uint(n * (unit === "s" ? 1e9 : 1e6)), uint(g.window), +!!g.quarantine,
     list(g.validators, (v) => cat(bytes(v.name), uint(v.power), unhex(v.consensus_key), unhex(v.node_key))),
     list(g.applications, (a) => cat(bytes(a.name), +!!a.singles_only, list(a.issues, bytes),
       list(Object.keys(a.holdings ?? {}).sort(), (x) => cat(bytes(x), uint(a.holdings[x]))), bytes(a.config ?? ""))),
     uint(g.accounts.count), unhex(g.accounts.hash),
     ...(g.founders?.length ? [list(g.applications, (a) => uint(a.max_growth ?? 0)), uint(g.founders.length), unhex(g.founders.join(""))] : []),
-    ...(g.prices ? ["byte", "leg", "growth", "row", "public_rate", "founder_rows", "founder_rate", "founder_credit"].map((name) => uint(g.prices[name])) : [])));
+    ...(g.prices ? ["byte", "leg", "growth", "row", "public_rate", "founder_rows", "founder_rate", "founder_credit"].map((name) => uint(g.prices[name])) : []));
+  return hex(g.format ? H("G", 0, uint(g.format), inner, list(g.validators, (v) => (v.operator ? unhex(v.operator) : ZERO))) : inner);
 }
 // With `party`, all legs act for that account, whose policy is the one `key`.
 export function sign(from, genesisHash, expiry, legs, memo = "", { party, key = party, reference } = {}) {
@@ -110,11 +111,13 @@ function readOutputs(r) {
 export const outputsHash = (encoded) => (encoded ? hex(H("O", unhex(encoded))) : "");
 export function leaf(ordered, index, result) {
   const bare = H(0, uint(ordered), uint(index), result.raw);
-  return result.outputs ? H(1, H(1, bare, ZERO), unhex(outputsHash(result.outputs))) : bare;
+  const whole = result.outputs ? H(1, H(1, bare, ZERO), unhex(outputsHash(result.outputs))) : bare;
+  return result.marks ? H(1, whole, ZERO.subarray(9), unhex(result.marks)) : whole;
 }
 export function readResults(b) {
   const r = new Reader(b), segments = r.list(() => ({ ordered: r.uint(), results: r.list(() => readResult(r)) }));
   if (r.more) r.list(() => (segments[r.uint()].results[r.uint()].outputs = readOutputs(r)));
+  if (r.more) r.list(() => (segments[r.uint()].results[r.uint()].marks = hex(r.take(9))));
   return r.end(segments);
 }
 export function readReceipt(b) {

@@ -43,7 +43,7 @@ func rowsPrice(c *genesis.Charter, tx *format.Tx) uint64 {
 }
 
 // RowsNeeded returns the accounts whose reference a transaction uses, or whose keys it replaces.
-// Each that has no row yet costs the sender [Client.RowPrice], which no receipt shows.
+// Each that has no row yet costs the sender [Client.RowPrice], which a receipt shows if [Client.ShowsRows].
 func RowsNeeded(tx *format.Tx) (accounts []format.Address) {
 	if holder, reference := tx.Reference(); reference != 0 {
 		accounts = append(accounts, holder)
@@ -56,6 +56,20 @@ func RowsNeeded(tx *format.Tx) (accounts []format.Address) {
 	return accounts
 }
 
+// ShowsRows reports whether a receipt's [format.Marks] have all that the rows of [RowsNeeded] cost, by the charters
+// that have been verified. They do if its transaction was ordered under charter format 3.
+func (c *Client) ShowsRows(r *Receipt, tx *format.Tx) bool {
+	book, ordered := c.verifier.book, r.Ordered
+	if tx.IsBundle() && !tx.IsNode() && book.Genesis().Format == 0 {
+		ordered = earliestOrdering(book, r.ID)
+	}
+	return r.Marks().RowCharge > 0 || book.At(ordered).Format >= genesis.Format3
+}
+
+func earliestOrdering(book *genesis.Book, id format.ID) format.Height {
+	return id.Expiry() - min(id.Expiry(), book.Genesis().Window-1)
+}
+
 // RowPrice returns that of a height, by the charters that have been verified.
 func (c *Client) RowPrice(height format.Height) uint64 { return c.verifier.book.At(height).RowPrice }
 
@@ -63,7 +77,7 @@ func (c *Client) RowPrice(height format.Height) uint64 { return c.verifier.book.
 var ErrChargeUnknown = errors.New("the receipt does not show whether or at what prices the transaction paid")
 
 // Charge returns the credit that was taken for the signing of a transaction that has this receipt: from its sender, or
-// if that had too little, from the public quota. It follows from proven charters and the receipt, and leaves out the rows of [RowsNeeded].
+// if that had too little, from the public quota. It follows from proven charters and the receipt, and has the rows of [RowsNeeded] if [Client.ShowsRows].
 func (c *Client) Charge(ctx context.Context, receipt *Receipt, t Transaction, o ReadOptions) (uint64, error) {
 	tx, err := c.Unsigned(t)
 	if err != nil {
@@ -85,10 +99,13 @@ func (c *Client) ChargeOf(ctx context.Context, receipt *Receipt, tx *format.Tx, 
 		}
 		return details.Ordered, nil
 	})
-	if err == nil && receipt.Outcome.Status == format.Applied {
+	if err != nil {
+		return 0, err
+	}
+	if receipt.Outcome.Status == format.Applied {
 		taken += rowsPrice(c.verifier.book.At(receipt.Ordered), tx)
 	}
-	return taken, err
+	return taken + receipt.Marks().RowCharge, nil
 }
 
 // charge calls ordered, for [Details.Ordered], only if the receipt leaves a doubt.
@@ -97,7 +114,7 @@ func charge(book *genesis.Book, tx *format.Tx, r format.Receipt, ordered func() 
 	if r.Part != format.NodePart {
 		return price, nil
 	}
-	earliest := r.ID.Expiry() - min(r.ID.Expiry(), book.Genesis().Window-1)
+	earliest := earliestOrdering(book, r.ID)
 	for c := book.At(r.Ordered); steady && c.Start > earliest; {
 		c = book.At(c.Start - 1)
 		steady = c.Price(tx) == price

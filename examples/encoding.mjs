@@ -71,5 +71,8 @@ export function genesisHash(json) {
     ...(founded ? [integer(founders.length), hex(founders.join(""))] : []),
     ...prices.map((name) => integer(g.prices[name] ?? 0)),
   );
-  return createHash("sha256").update(encoded).digest();
+  const inner = createHash("sha256").update(encoded).digest();
+  if (!g.format) return inner;
+  const operators = g.validators.map((v) => hex(v.operator ?? "00".repeat(32)));
+  return createHash("sha256").update(join("G", integer(0), integer(g.format), inner, list(operators))).digest();
 }

@@ -26,7 +26,7 @@ func (tx *Tx) Subjects(part Part, result *Result) iter.Seq[Subject] {
 		if outcome.Status > Rejected || !yield(Subject{Account: tx.Sender()}) {
 			return
 		}
-		if holder, n := tx.Reference(); n != 0 && (part != NodePart || !mayPrecedeUse(outcome.Code)) && !yield(Subject{Account: holder, Reference: n}) {
+		if holder, n := tx.Reference(); n != 0 && (part != NodePart || result.Marks.UsedReference || !mayPrecedeUse(outcome.Code)) && !yield(Subject{Account: holder, Reference: n}) {
 			return
 		}
 		for i, leg := range tx.Legs {
@@ -47,7 +47,7 @@ func (tx *Tx) Subjects(part Part, result *Result) iter.Seq[Subject] {
 
 // Concerns reports whether a subject is among the transaction's [Tx.Subjects], given its receipt with the outputs.
 func (tx *Tx) Concerns(subject Subject, r Receipt) bool {
-	for s := range tx.Subjects(r.Part, &Result{r.ID, r.Outcome, r.Outputs}) {
+	for s := range tx.Subjects(r.Part, &Result{r.ID, r.Outcome, r.Outputs, r.Marks()}) {
 		if s == subject {
 			return true
 		}

@@ -19,6 +19,7 @@ type Result struct {
 	ID      ID
 	Outcome Outcome
 	Outputs Outputs // only if it applied
+	Marks   Marks
 }
 
 func (r Result) append(b []byte) []byte { return r.Outcome.Append(append(b, r.ID[:]...)) }
@@ -54,6 +55,12 @@ func (s *SegmentResults) merkle() tree {
 		}
 		queue.Flush()
 		climbOutputs(&queue, leaves, s.List, scratch)
+		for i := range s.List {
+			if marks := s.List[i].Marks; marks != (Marks{}) {
+				queueInner(&queue, &leaves[i], leaves[i], marks.sibling().Hash)
+			}
+		}
+		queue.Flush()
 		s.tree = newTree(leaves)
 	})
 	return s.tree
@@ -125,6 +132,9 @@ func (e *ReceiptEncoder) receipt(rs Results, height Height, part Part, segment, 
 		siblings := outputs.siblings()
 		path = append(slices.Grow(path, len(siblings)+len(s.merkle())), siblings[:]...)
 	}
+	if marks := s.List[index].Marks; marks != (Marks{}) {
+		path = append(path, marks.sibling())
+	}
 	path = s.merkle().appendPath(slices.Grow(path, len(s.merkle())), index)
 	if len(rs) > 1 {
 		if !slices.Equal(rs, e.last) {
@@ -145,7 +155,8 @@ func (rs Results) Append(b []byte) []byte {
 	b = codec.AppendList(slices.Grow(b, size), rs, func(s *SegmentResults, b []byte) []byte {
 		return codec.AppendList(codec.AppendUint(b, s.Ordered), s.List, Result.append)
 	})
-	if withOutputs == 0 {
+	marked, marks := rs.encodeMarks()
+	if withOutputs+marked == 0 {
 		return b
 	}
 	b = codec.AppendUint(b, withOutputs)
@@ -156,7 +167,7 @@ func (rs Results) Append(b []byte) []byte {
 			}
 		}
 	}
-	return b
+	return appendTail(b, marked, marks)
 }
 
 // measure returns about the size of the encoding, and exactly how many results have outputs.
@@ -196,22 +207,37 @@ func ParseResultsUpTo(b []byte, segments, results int) (Results, error) {
 			}
 			return s
 		}))
-		rs.readOutputs(r)
+		rs.readTails(r)
 		return rs
 	})
 }
 
-func (rs Results) readOutputs(r *codec.Reader) {
+// readTails reads the outputs, and then the marks. Either list is left out if it is empty and the last.
+func (rs Results) readTails(r *codec.Reader) {
+	if r.Len() > 1 && r.Rest()[0] == 0 {
+		r.Byte()
+	} else {
+		rs.readEach(r, "outputs", func(result *Result) {
+			if result.Outputs = readOutputs(r); result.Outcome.Status != Applied {
+				r.Fail("outputs of no applied result")
+			}
+		})
+	}
+	rs.readEach(r, "marks", func(result *Result) { result.Marks = readMarks(r) })
+}
+
+// readEach calls read for each result that a tail names.
+func (rs Results) readEach(r *codec.Reader, what string, read func(*Result)) {
 	lastSegment, lastIndex := 0, -1
 	readTail(r, func() {
 		segment, index := r.Int(math.MaxInt32, "segment"), r.Int(math.MaxInt32, "index")
 		switch {
 		case segment < lastSegment || segment == lastSegment && index <= lastIndex:
-			r.Fail("outputs out of order")
-		case segment >= len(rs) || index >= len(rs[segment].List) || rs[segment].List[index].Outcome.Status != Applied:
-			r.Fail("outputs of no applied result")
+			r.Fail("%s out of order", what)
+		case segment >= len(rs) || index >= len(rs[segment].List):
+			r.Fail("%s of no result", what)
 		default:
-			rs[segment].List[index].Outputs = readOutputs(r)
+			read(&rs[segment].List[index])
 		}
 		lastSegment, lastIndex = segment, index
 	})

@@ -37,7 +37,7 @@ const (
 func NewBook(g *Genesis) *Book {
 	b := &Book{genesis: g}
 	b.charters.Store(&[]*Charter{g.Charter()})
-	b.eras.Store(&[]*Era{{Roster: g.Roster()}})
+	b.eras.Store(&[]*Era{{Roster: g.firstRoster()}})
 	b.network.Store(g.Founding())
 	return b
 }

@@ -21,6 +21,14 @@ func Changes(old, next *Charter) (lines []string) {
 	} else if next.Council != old.Council {
 		say("%s becomes the council, and the operators' votes count no more", next.Council.Checksummed())
 	}
+	if next.Nominee != old.Nominee && next.Nominee != (format.Address{}) {
+		say("%s may become the council, by sending 'accept'", next.Nominee.Checksummed())
+	} else if next.Nominee != old.Nominee && next.Council != old.Nominee {
+		say("%s may no longer become the council", old.Nominee.Checksummed())
+	}
+	if old.Adopted() && next.Format != old.Format {
+		say("the charter's format goes from %d to %d, which cannot be undone, and which earlier releases cannot follow", old.Format, next.Format)
+	}
 	for slot, v := range next.Roster {
 		was, operator := Validator{}, next.Operators[slot].Key
 		if slot < len(old.Roster) {

@@ -17,11 +17,19 @@ import (
 const (
 	// FormatGenesis is that of a network which has adopted no charter.
 	FormatGenesis = 1
-	// Format is the newest that this release follows.
+	// Format is that of the first charter, unless the genesis names another.
 	Format = 2
 	// Format3 has the rules of ordering that would change an old chain's results. Only tests can reach it yet.
 	Format3 = 3
 )
+
+// NewestFormat returns the last that this release follows.
+func NewestFormat() uint64 {
+	if unreleased.Format3() {
+		return Format3
+	}
+	return Format
+}
 
 // Limits on a charter.
 const (
@@ -48,6 +56,8 @@ type Charter struct {
 	// Council is the account that may amend it. Zero stands for the validators' operators,
 	// who decide by votes of over two thirds of the power.
 	Council format.Address `json:"council"`
+	// Nominee becomes the council once it accepts. It is zero before [Format3].
+	Nominee format.Address `json:"nominee,omitzero"`
 
 	BlockInterval Duration `json:"block_interval"`
 	Quarantine    bool     `json:"quarantine"`
@@ -76,8 +86,10 @@ type Operator struct {
 
 // A Tenant is an application, with the terms on which it runs.
 type Tenant struct {
-	// Application is as it was at its first height.
+	// Application is as it was at its first height. From [Format3] on, only the charter that
+	// gives it a config has that, and the others its ConfigHash alone. [Book.Network] has all configs.
 	Application
+	ConfigHash format.Hash `json:"config_hash,omitzero"`
 	// Rules is the version of its program's rules, and Schema the hash of their description, or zero.
 	Rules     uint64      `json:"rules"`
 	Schema    format.Hash `json:"schema"`
@@ -99,7 +111,7 @@ func (g *Genesis) Charter() *Charter {
 		Format: FormatGenesis, BlockInterval: g.BlockInterval, Quarantine: g.Quarantine,
 		Operators: make([]Operator, len(g.Validators)), MaxRows: g.MaxRows(),
 	}
-	for _, v := range g.Validators {
+	for _, v := range g.firstRoster() {
 		v.Mesh, v.API = "", "" // They differ between copies of one genesis.
 		c.Roster = append(c.Roster, v)
 	}
@@ -142,8 +154,14 @@ func (c *Charter) Encode() []byte {
 	}
 	b = codec.AppendList(b, c.Applications, Tenant.append)
 	b = codec.AppendBytes(appendUints(b, c.BytePrice, c.GrowthPrice, c.RowPrice, c.MaxRows), c.Cashier)
-	if c.NodePrice > 0 {
+	if c.NodePrice > 0 || c.Format >= Format3 {
 		b = codec.AppendUint(b, c.NodePrice)
+	}
+	if c.Format >= Format3 {
+		b = append(b, c.Nominee[:]...)
+		for _, t := range c.Applications {
+			b = append(b, t.ConfigHash[:]...)
+		}
 	}
 	return b
 }
@@ -167,8 +185,8 @@ func ParseCharter(b []byte) (*Charter, error) {
 		r.Tag(tagCharter, "a charter")
 		r.Fill(c.Previous[:])
 		c.Start, c.Format = format.Height(r.Uint()), r.Uint()
-		if c.Format != Format && (c.Format != Format3 || !unreleased.Format3()) {
-			r.Fail("a charter of format %d, where this release follows format %d", c.Format, Format)
+		if c.Format < Format || c.Format > NewestFormat() {
+			r.Fail("a charter of format %d, where this release follows format %d", c.Format, NewestFormat())
 		}
 		r.Fill(c.Council[:])
 		c.BlockInterval.Duration, c.Quarantine = time.Duration(min(r.Uint(), math.MaxInt64)), r.Bool()
@@ -185,6 +203,12 @@ func ParseCharter(b []byte) (*Charter, error) {
 		c.Cashier = r.Text(format.MaxNameBytes, "cashier")
 		if r.Len() > 0 {
 			c.NodePrice = r.Uint()
+		}
+		if c.Format >= Format3 {
+			r.Fill(c.Nominee[:])
+			for part := range c.Applications {
+				r.Fill(c.Applications[part].ConfigHash[:])
+			}
 		}
 		if r.Err() == nil && !bytes.Equal(b[:len(b)-r.Len()], c.Encode()) {
 			r.Fail("a number is out of range, or holdings or a config are not in their canonical form")

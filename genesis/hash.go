@@ -41,7 +41,12 @@ func (g *Genesis) Hash() format.Hash {
 	if p := g.Prices; p != nil {
 		b = appendUints(b, p.Byte, p.Leg, p.Growth, p.Row, p.PublicRate, p.FounderRows, p.FounderRate, p.FounderCredit)
 	}
-	return format.Sum(b)
+	hash := format.Sum(b)
+	if g.Format == 0 {
+		return hash
+	}
+	b = append(appendUints([]byte{tagGenesis}, 0, g.Format), hash[:]...) // No network's name is empty.
+	return format.Sum(codec.AppendList(b, g.Validators, func(v Validator, b []byte) []byte { return append(b, v.Operator[:]...) }))
 }
 
 func (v Validator) append(b []byte) []byte {
@@ -60,13 +65,17 @@ func (a Application) append(b []byte) []byte {
 	b = codec.AppendList(b, slices.Sorted(maps.Keys(a.Holdings)), func(asset string, b []byte) []byte {
 		return codec.AppendUint(codec.AppendBytes(b, asset), a.Holdings[asset])
 	})
+	return codec.AppendBytes(b, a.compactConfig())
+}
+
+func (a Application) compactConfig() []byte {
 	var config bytes.Buffer
 	if len(a.Config) > 0 {
 		if err := json.Compact(&config, a.Config); err != nil {
 			panic(fmt.Sprintf("genesis: hash of an unchecked genesis: %v", err))
 		}
 	}
-	return codec.AppendBytes(b, config.Bytes())
+	return config.Bytes()
 }
 
 func appendBool(b []byte, set bool) []byte {

@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/unreleased"
 )
 
 const vectorFile = "testdata/genesis.json"
@@ -46,8 +47,11 @@ const foundedFile, foundedHash = "testdata/founded.json", "31c77b02ecee750d83ed2
 
 const pricedFile, pricedHash = "testdata/priced.json", "29211a536e4bf14cfbc7cdc5270984f730920478648417d6665e07fcdd5b3ee7"
 
+const format3File, format3Hash = "testdata/format3.json", "d5095468b39609d3df99a61849f42f2dbe0c1a7b08f965f33c15dc77f29f73d8"
+
 func TestHashVectorsWithFoundersAndPrices(t *testing.T) {
-	for file, want := range map[string]string{foundedFile: foundedHash, pricedFile: pricedHash} {
+	unreleased.AllowFormat3(t)
+	for file, want := range map[string]string{foundedFile: foundedHash, pricedFile: pricedHash, format3File: format3Hash} {
 		if got := must.Get(genesis.Load(file)).Hash().String(); got != want {
 			t.Errorf("the hash of %s has changed to %s", file, got)
 		}
@@ -62,7 +66,7 @@ func TestJavaScriptComputesTheSameHash(t *testing.T) {
 		import { readFileSync } from "node:fs";
 		import { genesisHash } from "../examples/encoding.mjs";
 		process.stdout.write(genesisHash(readFileSync(process.argv[1], "utf8")).toString("hex"));`
-	for file, want := range map[string]string{vectorFile: frozenHash(), foundedFile: foundedHash, pricedFile: pricedHash} {
+	for file, want := range map[string]string{vectorFile: frozenHash(), foundedFile: foundedHash, pricedFile: pricedHash, format3File: format3Hash} {
 		got, err := exec.CommandContext(t.Context(), "node", "--input-type=module", "--eval", script, file).CombinedOutput()
 		if err != nil || string(got) != want {
 			t.Errorf("%s: got %s, %v", file, got, err)
@@ -76,6 +80,7 @@ func TestHashCoversEveryFieldButDirections(t *testing.T) {
 	g := must.Get(genesis.Load(vectorFile))
 	g.Founders = must.Get(genesis.Load(foundedFile)).Founders
 	g.Prices = must.Get(genesis.Load(pricedFile)).Prices
+	g.Format, g.Validators[0].Operator = genesis.Format3, g.Founders[0]
 	before := g.Hash()
 	covered := map[string]bool{}
 	changeEachField("", reflect.ValueOf(g).Elem(), func(path string) {

@@ -115,7 +115,7 @@ func (c *Charter) Governor(tx *format.Tx) (_ format.Address, found bool) {
 
 // governs reports whether an account's node legs are free, so that no price and no stranger can stop an amendment.
 func (c *Charter) governs(account format.Address) bool {
-	return account != format.Address{} && (account == c.Council || c.Roster.SlotOf(account) >= 0 ||
+	return account != format.Address{} && (account == c.Council || account == c.Nominee || c.Roster.SlotOf(account) >= 0 ||
 		slices.ContainsFunc(c.Operators, func(o Operator) bool { return o.Key == account }))
 }
 

@@ -15,6 +15,15 @@ type Roster []Validator
 // Roster returns the validators that the network starts with.
 func (g *Genesis) Roster() Roster { return g.Validators }
 
+// firstRoster is a copy of [Genesis.Roster] without the operators, which a charter lists apart.
+func (g *Genesis) firstRoster() Roster {
+	r := slices.Clone(g.Validators)
+	for slot := range r {
+		r[slot].Operator = format.Address{}
+	}
+	return r
+}
+
 // Power returns one validator's voting power.
 func (r Roster) Power(slot int) int64 { return r[slot].Power }
 

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,7 +19,6 @@ import (
 	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/base/printable"
 	"tidewater.example/megablock/internal/base/wait"
-	"tidewater.example/megablock/internal/node/testnet"
 	"tidewater.example/megablock/internal/rules/order"
 )
 
@@ -29,16 +27,17 @@ With --motion it is an operator's vote. The calls run together once over two thi
 A vote replaces the operator's last, so one without calls withdraws it. It lapses after a week, or when any motion passes.
 Without --motion the signer acts by itself: as a council that is an account, or as an operator that rotates or moves its own validator.
 
-  add NAME @CONSENSUS @NODE @OPERATOR MESH API   a validator, without power: 'megablock init --join' prints this call
+  add NAME @CONSENSUS @NODE @OPERATOR MESH API PROOF   a validator, without power: 'megablock init --join' prints this call
   validator NAME power NUMBER | operator @ACCOUNT
   remove NAME
-  rotate NAME @CONSENSUS @NODE                   'megablock amend keys' prints this call
+  rotate NAME @CONSENSUS @NODE PROOF             'megablock amend keys' prints this call
   move NAME MESH API
   install NAME RULES bundles | singles_only CONFIG   an application: RULES is 1 for a new one on the kit, and CONFIG is JSON in quotes, or ""
   application NAME rules NUMBER | schema 0xHASH | state suspended | state running
   application NAME max_growth | free_growth | leg_price | public_rate | byte_share NUMBER
   set byte_price | growth_price | node_price | row_price | max_rows NUMBER
   set council @ACCOUNT | quarantine on | quarantine off
+  accept                                         under charter format 3, the account that 'set council' has named sends this to take over
   grant @ACCOUNT RATE CREDIT MAX_RANGES          opens a row if need be, sets its rate and ranges (16 or more), and adds credit`
 
 type amendFlags struct {
@@ -121,7 +120,12 @@ func (c *cli) amend(ctx context.Context, s *session, f amendFlags, args []string
 	if len(motion) == 0 && f.motion == 0 {
 		return nil, errors.New("name some calls: 'megablock amend --help' lists them")
 	}
-	v, next, err := s.review(ctx, motion, f.force)
+	terms, err := s.Terms(ctx, client.ReadOptions{})
+	if err != nil {
+		return nil, err
+	}
+	motion = fitProofs(motion, terms.InForce, s.genesis.Hash(), s.home)
+	v, next, err := s.review(ctx, terms, motion, f.force)
 	if err != nil {
 		return s.reviewRepeat(ctx, f, motion, err)
 	}
@@ -193,11 +197,7 @@ func motionWords(args []string) []string {
 }
 
 // review describes a motion, and fails if it would be rejected, or unless forced, if the validators are not ready for it.
-func (s *session) review(ctx context.Context, motion []format.Leg, force bool) (*amendView, *genesis.Charter, error) {
-	terms, err := s.Terms(ctx, client.ReadOptions{})
-	if err != nil {
-		return nil, nil, err
-	}
+func (s *session) review(ctx context.Context, terms *client.Terms, motion []format.Leg, force bool) (*amendView, *genesis.Charter, error) {
 	votes, err := s.Votes(ctx, client.ReadOptions{})
 	if err != nil {
 		return nil, nil, err
@@ -327,34 +327,5 @@ func (v callView) writeText(w io.Writer) {
 	fmt.Fprintf(w, "%s\n  megablock amend %s\n", v.before, printable.ShellWord(v.Call))
 	if v.Replace != "" {
 		fmt.Fprintf(w, "Or to replace a validator of that name, send this with --key and its operator's existing key:\n  megablock amend %s\n", printable.ShellWord(v.Replace))
-	}
-}
-
-func (c *cli) nextKeysCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "keys NAME",
-		Short: "Make the keys that are to replace those of this home's validator",
-		Long:  "They wait in next/keys, and the node changes over by itself when the charter does. If the machine may be in a thief's hands, use 'megablock init --join' on another.",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			if _, err := keyfile.Load(c.home.ConsensusKeyFile()); err != nil {
-				return fmt.Errorf("%w: run this in a validator's home, or for one with a remote signer make a new home", err)
-			}
-			// The node key comes first: a consensus key that waits alone is the rest of a change that has begun.
-			var keys string
-			for _, file := range []string{c.home.Successor().NodeKeyFile(), c.home.Successor().ConsensusKeyFile()} {
-				key, err := keyfile.Load(file)
-				if errors.Is(err, fs.ErrNotExist) {
-					key = testnet.Key("", "")
-					err = keyfile.Save(file, key)
-				}
-				if err != nil {
-					return err
-				}
-				keys = " @" + format.AddressOf(key).String() + keys
-			}
-			call := "rotate " + format.Text(args[0]).String() + keys
-			return c.show(callView{Call: call, before: "The next keys are in " + string(c.home.Successor()) + ". Back them up, and run this with --key and the operator's key:"})
-		},
 	}
 }

@@ -69,7 +69,9 @@ func TestANewHomePrintsTheCallsThatReplaceAValidator(t *testing.T) {
 	var out strings.Builder
 	succeed(t, (&cli{stdout: &out, stderr: &out}).execute(t, home, "init", "--join", source.GenesisFile(), "--name", "west", "--mesh", "west:1", "--api", "west:2"))
 	public := func(file string) string { return format.AddressOf(must.Get(keyfile.Load(file))).Checksummed() }
-	want := fmt.Sprintf(`'rotate west @%s @%s, move west "west:1" "http://west:2"'`, public(home.ConsensusKeyFile()), public(home.NodeKeyFile()))
+	proof := genesis.ProveKeys(must.Get(genesis.Load(source.GenesisFile())).Hash(), "west",
+		must.Get(keyfile.Load(home.ConsensusKeyFile())), must.Get(keyfile.Load(home.NodeKeyFile())), format.Address{})
+	want := fmt.Sprintf(`'rotate west @%s @%s %v, move west "west:1" "http://west:2"'`, public(home.ConsensusKeyFile()), public(home.NodeKeyFile()), proof)
 	if !strings.Contains(out.String(), want) {
 		t.Errorf("it lacks %s:\n%s", want, &out)
 	}

@@ -13,7 +13,7 @@ import (
 // A chargeView is the credit that a transaction costs, or else why that is not known.
 type chargeView struct {
 	Charge *uint64 `json:"charge,omitempty"`
-	// ForRows comes on top, if the transaction's accounts had no rows. No receipt shows whether they had.
+	// ForRows comes on top, if the transaction's accounts had no rows. Before charter format 3, no receipt shows whether they had.
 	ForRows uint64 `json:"charge_if_new_row,omitempty"`
 	Unknown string `json:"charge_unknown,omitempty"`
 }
@@ -78,6 +78,9 @@ func (s *session) viewCharge(ctx context.Context, r *client.Receipt, tx *format.
 		return chargeView{Unknown: err.Error()}
 	}
 	v := chargeView{Charge: &charge}
+	if s.ShowsRows(r, tx) {
+		return v
+	}
 	holder, reference := tx.Reference()
 	for _, account := range client.RowsNeeded(tx) {
 		before, known := seen[account]

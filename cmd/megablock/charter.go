@@ -131,6 +131,9 @@ func charterLines(c *genesis.Charter) []string {
 		return a.Checksummed()
 	}
 	lines := []string{fmt.Sprintf("council\t%s\n", addressOr(c.Council, "the operators, by over two thirds of the voting power"))}
+	if c.Nominee != (format.Address{}) {
+		lines = append(lines, fmt.Sprintf("nominee\t%s, which becomes the council once it sends 'accept'\n", c.Nominee.Checksummed()))
+	}
 	for slot, v := range c.Roster {
 		if !v.IsVacant() {
 			lines = append(lines, fmt.Sprintf("validator %s\tpower %d, operator %s\n", v.Name, v.Power, addressOr(c.Operators[slot].Key, "not named")))

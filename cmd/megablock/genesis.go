@@ -75,6 +75,11 @@ func (c *cli) genesisCommand() *cobra.Command {
 			if err := saveGenesis(home, g, spec.Accounts); err != nil {
 				return err
 			}
+			for _, v := range g.Validators {
+				if g.Format >= genesis.Format3 && v.Operator == (format.Address{}) {
+					c.note(`warning: the entry of %s has no "operator", so its node key will name one`, v.Name)
+				}
+			}
 			if money.demo {
 				c.note("warning: the twelve applications start with demonstration money, which anyone can draw on")
 			}

@@ -72,6 +72,15 @@ func risks(old, next *genesis.Charter, roster genesis.Roster, all networkStatus)
 			return keyed(slot) && (v.Mesh == old.Roster[slot].Mesh || v.Mesh == roster[slot].Mesh || v.Power >= next.Roster.Quorum())
 		})
 	}
+	if next.Format != old.Format {
+		// Even the first vote has another result on an earlier release.
+		needQuorum(fmt.Sprintf("is known to have a release with format %d", next.Format), func(slot int) bool { return statusOf(slot).GetNewestFormat() >= next.Format })
+		for slot, v := range old.Roster {
+			if status := statusOf(slot); status != nil && status.GetNewestFormat() < next.Format {
+				risks = append(risks, v.Name+" would stop: upgrade it first")
+			}
+		}
+	}
 	for slot, v := range next.Roster {
 		if !v.IsVacant() && v.ConsensusKey == v.NodeKey && old.Roster.SlotOf(v.NodeKey) < 0 {
 			risks = append(risks, v.Name+" would have the same consensus key and node key, which no home has")

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -91,6 +92,14 @@ func (n *Network) SetWindow(window format.Height) {
 
 func (n *Network) SetBlockInterval(interval time.Duration) {
 	n.EditGenesis(func(g *genesis.Genesis) { g.BlockInterval.Duration = interval })
+}
+
+// BeforeFormat3 makes a genesis what an earlier release would have written.
+func BeforeFormat3(g *genesis.Genesis) {
+	g.Format, g.Validators = 0, slices.Clone(g.Validators)
+	for slot := range g.Validators {
+		g.Validators[slot].Operator = format.Address{}
+	}
 }
 
 // EditGenesis changes the genesis of a network that has not started. It makes a

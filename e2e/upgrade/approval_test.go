@@ -8,6 +8,7 @@ import (
 	"tidewater.example/megablock/client"
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/node/testnet"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
@@ -69,6 +70,11 @@ func TestAnApprovalThatIsReplayedForeignLateOrUnderweightIsRefused(t *testing.T)
 
 	t.Log("two of three keys are")
 	c.awaitStart(c.pass(client.NodeLeg("set", format.Text("council"), board.Account.Value())))
+	if c.Genesis.Format >= genesis.Format3 {
+		want("the board's acceptance", "", approve(board, keys[:2], here, tomorrow, client.NodeLeg("accept")))
+		must.Get(c.Client.Terms(Patient(t), client.ReadOptions{}))
+		c.awaitStart(c.Client.Charters()[len(c.Client.Charters())-1])
+	}
 	passesOnce(board, keys[:2], grant)
 	if _, err := approve(board, keys[:1], here, tomorrow, grant).Sign(Alice); err == nil {
 		t.Error("one seal of two makes a transaction")

@@ -16,6 +16,7 @@ import (
 func TestAChainOfTheFirstCharteredReleaseGoesOn(t *testing.T) {
 	kv := genesis.Application{Name: "kv", SinglesOnly: true, Config: json.RawMessage(`{"committed_reads": true, "deterministic_prepare": true}`)}
 	n := NewNetworkOf(t, append(BuiltIn("ledger", "exchange"), kv), 1, 1, 0)
+	n.EditGenesis(BeforeFormat3)
 	former, err := CharteredRelease()
 	Check(t, err)
 	archive, b := n.Nodes[2], &Books{Network: n}

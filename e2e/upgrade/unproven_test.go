@@ -10,18 +10,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
-	"tidewater.example/megablock/internal/node/testnet"
 )
-
-func TestAnOperatorCannotNameKeysThatItDoesNotHold(t *testing.T) {
-	bug := knownbug.Expect(t, "rotate takes keys without a proof of possession")
-	c := convene(NewNetworkOf(t, BuiltIn("ledger"), 3, 1))
-	v := c.Nodes[1]
-	rotate := client.NodeLeg("rotate", format.Text(v.Name), public(testnet.Key("", "")), public(testnet.Key("", "")))
-	if must.Get(c.Client.Submit(Patient(t), SignedBy(v.Key(v.Home.OperatorKeyFile()), rotate))).Outcome.Status == format.Applied {
-		bug.Errorf("it has applied")
-	}
-}
 
 func TestAMoveToAWrongAddressHaltsNoChain(t *testing.T) {
 	bug := knownbug.Expect(t, "a third that moves to wrong addresses halts the chain")

@@ -86,8 +86,19 @@ func (c *council) recruit(name string) (*Node, format.Leg) {
 	Check(c.T, c.Genesis.Save(v.Home.GenesisFile()))
 	Check(c.T, os.Link(c.Nodes[0].Home.Path(testnet.AccountsFile), v.Home.Path(testnet.AccountsFile)))
 	c.Nodes = append(c.Nodes, v)
-	return v, client.NodeLeg("add", format.Text(name), public(keys.ConsensusKey), public(keys.NodeKey), public(keys.OperatorKey),
-		format.Text(spec.Mesh), format.Text("http://"+spec.API))
+	return v, seat(c.Genesis, "add", name, keys.ConsensusKey, keys.NodeKey, public(keys.OperatorKey), format.Text(spec.Mesh), format.Text("http://"+spec.API))
+}
+
+// seat returns a call of add or rotate, with the keys' proof if the network was founded with a format that takes one.
+func seat(g *genesis.Genesis, method, name string, consensus, node ed25519.PrivateKey, more ...format.Value) format.Leg {
+	args, operator := append(format.Values{format.Text(name), public(consensus), public(node)}, more...), format.Address{}
+	if method == "add" {
+		operator = more[0].Address()
+	}
+	if g.Format >= genesis.Format3 {
+		args = append(args, genesis.ProveKeys(g.Hash(), name, consensus, node, operator))
+	}
+	return client.NodeLeg(method, args...)
 }
 
 func public(key ed25519.PrivateKey) format.Value { return format.AddressOf(key).Value() }
@@ -101,7 +112,7 @@ func power(v *Node, power uint64) format.Leg {
 func nextKeys(v *Node) format.Leg {
 	consensus, node := testnet.Key("", ""), testnet.Key("", "")
 	Check(v.T, errors.Join(keyfile.Save(v.Home.Successor().NodeKeyFile(), node), keyfile.Save(v.Home.Successor().ConsensusKeyFile(), consensus)))
-	return client.NodeLeg("rotate", format.Text(v.Name), public(consensus), public(node))
+	return seat(v.Genesis, "rotate", v.Name, consensus, node)
 }
 
 func (c *council) awaitSignature(v *Node) {
@@ -230,7 +241,8 @@ func TestAValidatorMovesAwayFromAThiefThatKeepsRunning(t *testing.T) {
 	clean.Name, clean.Power = stolen.Name, 1
 	entry, name := must.Get(format.ParseCall(add.Call)).Args, format.Text(stolen.Name)
 	receipt := must.Get(c.Client.Submit(Patient(t), SignedBy(stolen.Key(stolen.Home.OperatorKeyFile()),
-		client.NodeLeg("rotate", name, entry[1], entry[2]), client.NodeLeg("move", name, entry[4], entry[5]))))
+		seat(c.Genesis, "rotate", stolen.Name, clean.Key(clean.Home.ConsensusKeyFile()), clean.Key(clean.Home.NodeKeyFile())),
+		client.NodeLeg("move", name, entry[4], entry[5]))))
 	Start(clean)
 	c.awaitStart(&genesis.Charter{Start: receipt.Height + genesis.Notice})
 	AwaitReady(clean)

@@ -41,12 +41,16 @@ func (c vettedChain) MayVote(found, newest format.Height, polka bool) bool {
 	return (newest > 0 || c.passed.Load()) && c.Chain.MayVote(found, newest, polka)
 }
 
-// vetGenesis keeps a validator from founding a chain whose supply, or ABCI config, would be wrong. It still joins one that has been founded so.
+// vetGenesis keeps a validator from founding a chain whose supply, ABCI config or operator would be wrong. It still joins one that has been founded so.
 func (n *node) vetGenesis(chain engine.Chain) engine.Chain {
 	if !n.isValidator() || n.consensus.Newest() > 0 {
 		return chain
 	}
 	vetted := vettedChain{chain, new(atomic.Bool)}
+	if err := checkOperator(n.home, n.genesis, format.AddressOf(n.nodeKey)); err != nil {
+		n.log.Error("this validator will not vote for the first height, since it would get the wrong operator", "error", err)
+		return vetted
+	}
 	for _, section := range n.genesis.Applications {
 		if err := abci.CheckConfig(section); err != nil && runsAdapter(n.config.Applications[section.Name].Command) {
 			n.log.Error("this validator will not vote for the first height, since an application could never start: make a new genesis", "error", err)

@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"io/fs"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/lane"
@@ -68,4 +70,22 @@ func provideOperator(home config.Home) (format.Address, error) {
 		return format.Address{}, err
 	}
 	return format.AddressOf(key), keyfile.SaveAddress(home.OperatorAddressFile(), format.AddressOf(key))
+}
+
+// checkOperator fails if the genesis gives a validator another operator than its home names.
+func checkOperator(home config.Home, g *genesis.Genesis, nodeKey format.Address) error {
+	slot := g.Roster().SlotOf(nodeKey)
+	if slot < 0 || g.Validators[slot].Operator == (format.Address{}) {
+		return nil
+	}
+	bound := g.Validators[slot].Operator
+	switch named, err := keyfile.LoadAddress(home.OperatorAddressFile()); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil || named == bound:
+		return err
+	default:
+		return fmt.Errorf("the genesis has %s, and %s has %s: correct that file, or else \"operator\" in validator.json and make a new genesis",
+			bound.Checksummed(), home.OperatorAddressFile(), named.Checksummed())
+	}
 }

@@ -2,7 +2,7 @@ import { shelf } from "#platform";
 import { Lapsed, proven, Unanswered, wellFormed } from "./errors.js";
 import { empty, equal, hash, hex, unhex, utf8 } from "./format/bytes.js";
 import type { Charter, Genesis } from "./format/genesis.js";
-import { chargeOf, priceOf } from "./format/price.js";
+import { chargeOf, openingsOf, priceOf } from "./format/price.js";
 import { type Body, decodeTransaction, expiryOf, type SignedTransaction } from "./format/transaction.js";
 import type { Address } from "./format/values.js";
 import type { SubBlock } from "./gen/megablock/api/v1/api_pb.js";
@@ -104,17 +104,23 @@ export class Client {
     await this.#refresh(limits);
     const { height } = this;
     await this.#learnCharters(limits, height);
-    return priceOf(this.#verifier.charterAt(height + 1), bodyFor(transaction, this.genesis.hash, 1n));
+    const [charter, body] = [this.#verifier.charterAt(height + 1), bodyFor(transaction, this.genesis.hash, 1n)];
+    return priceOf(charter, body) + openingsOf(charter, body);
   }
 
-  /** The credit that its sender or the public paid for the transaction of a receipt, or undefined if the receipt does not show that. */
+  /**
+   * The credit that its sender or the public paid for the transaction of a receipt, or undefined if the receipt does not show that.
+   * Before charter format 3 it leaves out the row that a first reference or lock has bought.
+   */
   async charge(receipt: Receipt, transaction: Transaction | Body, limits: Limits = {}): Promise<bigint | undefined> {
     await this.#learnCharters(limits, receipt.height);
     const body = "sender" in transaction ? transaction : bodyFor(transaction, this.genesis.hash, BigInt(expiryOf(receipt.id)));
-    return chargeOf((height) => this.#verifier.charterAt(height), this.genesis.window, body, receipt, () => this.#ask(limits, megablockHedgeMs, async (node, signal) => {
+    const price = await chargeOf((height) => this.#verifier.charterAt(height), this.genesis.window, body, receipt, () => this.#ask(limits, megablockHedgeMs, async (node, signal) => {
       const { megablock } = await node.bulk.getMegablock({ height: BigInt(receipt.height), paged: true, firstPart: receipt.certificate.applications.length }, { signal });
       return verifyOrdered(receipt, megablock?.transcript ?? empty, megablock?.parts.at(0)?.results ?? empty, signal);
     }));
+    const openings = receipt.outcome.status === "applied" ? openingsOf(this.#verifier.charterAt(receipt.ordered), body) : 0n;
+    return price === undefined ? undefined : price + openings + (receipt.marks?.rowCharge ?? 0n);
   }
 
   /** Sends signed bytes until they have a receipt. It is safe to repeat, and throws `Lapsed` or `Unsettled`. */

@@ -3,7 +3,7 @@ export { Client, type Config, type HistoryOptions, type ReadOptions, type Submit
 export { Forged, Lapsed, Malformed, Refused, Unanswered, Unsettled } from "./errors.js";
 export { hex, textOf } from "./format/bytes.js";
 export { type Charter, type Genesis, parseGenesis, type Validator } from "./format/genesis.js";
-export type { Outcome, Output } from "./format/results.js";
+export type { Marks, Outcome, Output } from "./format/results.js";
 export { type Body, decodeTransaction, Feed, type Leg, leg, type Party, Policy, showLeg, type SignedTransaction } from "./format/transaction.js";
 export { Address, type Call, decodeCall, decodeValues, encodeCall, parseCall, showCall, showValue, type Value } from "./format/values.js";
 export type { Page } from "./net/histories.js";

@@ -110,6 +110,7 @@ test("the genesis, however it is saved, and a charter", () => {
   const [text, want] = [file("genesis/testdata/genesis.json"), file("genesis/testdata/hash.txt")];
   for (const saved of [text, `\uFEFF${text}\n`, text.replaceAll("\n", "\r\n"), text.replace("125ms", "0.125s")]) assert.equal(hex(parseGenesis(saved).hash), want);
   assert.equal(hex(parseGenesis(file("genesis/testdata/founded.json")).hash), "31c77b02ecee750d83ed256cdba8890d196781a47f691b79cac48464fb587fe4");
+  assert.equal(hex(parseGenesis(file("genesis/testdata/format3.json")).hash), "d5095468b39609d3df99a61849f42f2dbe0c1a7b08f965f33c15dc77f29f73d8");
   assert.equal(hex(parseGenesis(file("genesis/testdata/priced.json")).hash), "29211a536e4bf14cfbc7cdc5270984f730920478648417d6665e07fcdd5b3ee7");
   assert.throws(() => parseGenesis(text.replace("window", "windows")), /unknown field "windows"/);
   const charter = decodeCharter(unhex(file("genesis/testdata/charter.txt")));

@@ -11,6 +11,6 @@ func Format3() bool { return format3.Load() }
 
 // AllowFormat3 lasts until a test ends, which must not be parallel.
 func AllowFormat3(t interface{ Cleanup(func()) }) {
-	format3.Store(true)
-	t.Cleanup(func() { format3.Store(false) })
+	was := format3.Swap(true)
+	t.Cleanup(func() { format3.Store(was) })
 }

@@ -2,6 +2,7 @@ package bundle
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -16,6 +17,10 @@ import (
 // that holds some. Every height's head has them, at about 20 bytes each.
 const MaxIssuedHoldings = 1024
 
+// Anyone can use those up. So under format 3 a bundle may make more, up to MaxBoughtHoldings in all:
+// one for each HoldingGrowth bytes of growth that its legs have bought together. At the default prices that costs as much as a row.
+const MaxBoughtHoldings, HoldingGrowth = 4 * MaxIssuedHoldings, 1000
+
 // A stake is an application's holding of an asset that the genesis does not list.
 type stake struct {
 	asset  string
@@ -29,13 +34,14 @@ func (s stake) compare(other stake) int {
 // issued counts the assets that applications make under their own names: see [format.IssuerOf].
 type issued struct {
 	issuers Set              // those that may, under the charter
+	forSale bool             // it lets a bundle buy holdings
 	amounts map[stake]uint64 // none is zero
 	stakes  [format.MaxApps]uint16
 }
 
 // Under returns the holdings for a height that a charter governs. Only from rules 1 on does an application issue under its name.
 func (h Holdings) Under(c *genesis.Charter) Holdings {
-	h.issued.issuers = 0
+	h.issued.issuers, h.issued.forSale = 0, c.Format >= genesis.Format3
 	for part, tenant := range c.Applications {
 		if tenant.Rules > 0 {
 			h.issued.issuers = h.issued.issuers.With(format.Part(part))
@@ -75,12 +81,36 @@ func (r *run) moveIssued(part format.Part, asset string, out, in uint64) bool {
 	}
 	s := stake{asset, part}
 	held := h.issued.amounts[s]
-	if held < out || held > math.MaxUint64-in || held == 0 && h.issued.stakes[issuer] >= MaxIssuedHoldings {
+	if held < out || held > math.MaxUint64-in || held == 0 && !r.mayStake(issuer) {
 		return false
 	}
 	r.changes = append(r.changes, change{stake: s, was: held})
 	h.setStake(s, held-out+in)
 	return true
+}
+
+// mayStake reports whether the bundle may make one more holding of an issuer's assets.
+func (r *run) mayStake(issuer format.Part) bool {
+	if !r.holdings.sells(issuer) {
+		return r.holdings.issued.stakes[issuer] < MaxIssuedHoldings
+	}
+	r.bought++
+	return r.bought*HoldingGrowth <= r.bundle.Tx.Growth()*uint64(len(r.bundle.Parts))
+}
+
+// sells reports whether the next holding of an issuer's assets can be had, but only for a price.
+func (h *Holdings) sells(issuer format.Part) bool {
+	stakes := h.issued.stakes[issuer]
+	return h.issued.forSale && stakes >= MaxIssuedHoldings && stakes < MaxBoughtHoldings
+}
+
+// overflow says why an application could not take in an asset.
+func (h *Holdings) overflow(part format.Part, asset string) string {
+	_, listed := h.assets[asset]
+	if issuer, known := h.issuerOf(asset); known && !listed && h.sells(issuer) && h.issued.amounts[stake{asset, part}] == 0 {
+		return fmt.Sprintf("a new holding of %s takes %d bytes of bought growth", asset, HoldingGrowth)
+	}
+	return fmt.Sprintf("%s cannot hold more %s", h.apps[part].Name, asset)
 }
 
 // AppendIssued appends the holdings of assets that the genesis does not list, or nothing if there are none.
@@ -98,7 +128,7 @@ func (h *Holdings) ReadIssued(r *codec.Reader) {
 	if r.Len() == 0 {
 		return
 	}
-	for range r.Count(format.MaxApps*MaxIssuedHoldings, 4, "holdings") {
+	for range r.Count(format.MaxApps*MaxBoughtHoldings, 4, "holdings") {
 		s, amount := stake{r.View(format.MaxNameBytes, "asset"), format.Part(r.Byte())}, r.Uint()
 		if _, known := h.issuerOf(s.asset); !known {
 			r.Fail("a holding of an asset that nobody issues")

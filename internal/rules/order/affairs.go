@@ -102,22 +102,24 @@ func readTail(r *codec.Reader) (a affairs, p Progress) {
 // A sitting runs the node legs of one cut, in its order.
 type sitting struct {
 	affairs
-	genesis   *genesis.Genesis
-	height    format.Height
-	time      int64
-	asCouncil bool            // the leg that is running is the council's
-	governor  *format.Address // for whose sake that leg is free, if it has a ration of its own
+	genesis     *genesis.Genesis
+	genesisHash format.Hash
+	height      format.Height
+	time        int64
+	asCouncil   bool            // the leg that is running is the council's
+	governor    *format.Address // for whose sake that leg is free, if it has a ration of its own
 
-	draft   *genesis.Charter              // what this height will announce, or nil
-	changed map[format.Address]format.Row // by the transactions that have applied
-	sender  format.Address                // of the one that is running
-	pending []format.Row                  // by that one, oldest first
-	opened  int                           // the rows of both that the table lacks
-	used    map[format.Address]int        // see [sitting.ration]; a rejection does not undo it
+	draft     *genesis.Charter              // what this height will announce, or nil
+	changed   map[format.Address]format.Row // by the transactions that have applied
+	sender    format.Address                // of the one that is running
+	pending   []format.Row                  // by that one, oldest first
+	rowCharge uint64                        // of that one: see [format.Marks]
+	opened    int                           // the changed and pending rows that the table lacks
+	used      map[format.Address]int        // see [sitting.ration]; a rejection does not undo it
 }
 
 func (s *State) sit(time int64) *sitting {
-	t := &sitting{affairs: s.affairs, genesis: s.genesis, height: s.height + 1, time: time}
+	t := &sitting{affairs: s.affairs, genesis: s.genesis, genesisHash: s.genesisHash, height: s.height + 1, time: time}
 	t.changed, t.used = map[format.Address]format.Row{}, map[format.Address]int{}
 	t.announced = nil
 	t.votes = slices.DeleteFunc(slices.Clone(t.votes), func(v Vote) bool { return time-v.Time > VoteLife.Milliseconds() })
@@ -188,7 +190,10 @@ func (t *sitting) close() (affairs, []format.Row) {
 		}
 		c.Previous, c.Start = t.newestHash, t.height+notice
 		if !t.newest.Adopted() {
-			c.Previous = t.genesis.Hash()
+			c.Previous = t.genesisHash
+		}
+		if c.Format >= genesis.Format3 {
+			c.HashConfigs(t.newest)
 		}
 		t.former, t.newest, t.newestHash = t.newest, c, c.Hash()
 		t.announced, t.namings = c, nil

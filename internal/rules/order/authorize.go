@@ -2,6 +2,7 @@ package order
 
 import (
 	"fmt"
+	"math"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -106,6 +107,9 @@ func (t *sitting) enrol(account, sender format.Address) (format.Row, fault) {
 		payer.Quota -= quota
 		payer.Credit -= c.RowPrice - quota
 		t.put(payer)
+	}
+	if t.hasFormat3() {
+		t.rowCharge += min(c.RowPrice, math.MaxUint64-t.rowCharge)
 	}
 	return t.provide(account)
 }

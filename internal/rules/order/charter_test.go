@@ -30,6 +30,7 @@ type governed struct {
 	genesis *genesis.Genesis
 	time    int64
 	salt    uint64
+	growth  uint64 // that each transaction buys
 }
 
 func newGoverned(t rapid.TB, powers ...int64) *governed {
@@ -71,7 +72,7 @@ func leg(method string, args ...any) format.Leg {
 
 func (g *governed) draft(legs ...format.Leg) format.Draft {
 	g.salt++
-	return format.Draft{Salt: g.salt, Expiry: g.Height() + 2, Legs: legs}
+	return format.Draft{Salt: g.salt, Expiry: g.Height() + 2, Legs: legs, Sections: format.Sections{Growth: g.growth}}
 }
 
 func (g *governed) sign(key ed25519.PrivateKey, legs ...format.Leg) *format.Tx {

@@ -9,7 +9,6 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/codec"
-	"tidewater.example/megablock/internal/base/unreleased"
 )
 
 // A Program is the rules that the first charter should give an application.
@@ -38,10 +37,10 @@ func parsePrograms(encoded []byte) ([]Program, error) {
 	})
 }
 
-// firstFormat is that of every first charter. To raise it would change the first charter of each old chain.
+// firstFormat is that of the first charter, if the genesis names none. To raise it would change the first charter of each old chain.
 const firstFormat = 2
 
-// adopt names a validator's operator, which a node key may do only until a charter has one.
+// adopt names a validator's operator, which a node key may do only until a charter has one. The genesis's comes first.
 // While there is no charter it also votes for the first.
 func (t *sitting) adopt(actor format.Address, args format.Values) fault {
 	slot := t.newest.Roster.SlotOf(actor)
@@ -67,7 +66,10 @@ func (t *sitting) adopt(actor format.Address, args format.Values) fault {
 		return reject(format.CodeUnsupported, "%v", err)
 	}
 	t.draft, t.votes = t.newest.Clone(), nil
-	t.draft.Format = firstFormat
+	t.draft.Format = cmp.Or(t.genesis.Format, firstFormat)
+	for slot, v := range t.genesis.Validators {
+		t.draft.Operators[slot].Key = v.Operator
+	}
 	for part, p := range programs {
 		t.draft.Applications[part].Rules, t.draft.Applications[part].Schema = p.Rules, p.Schema
 	}
@@ -159,10 +161,12 @@ func (t *sitting) set(_ format.Address, args format.Values) fault {
 	}
 	name, value, mostRows := args[0].Data, args[1], t.genesis.MaxRows()
 	switch {
+	case name == "council" && value.Kind == address && t.hasFormat3():
+		f = t.nominate(c, value.Address())
 	case name == "council" && value.Kind == address:
 		c.Council = value.Address()
 		_, f = t.provide(c.Council)
-	case name == "format" && value == format.Uint(genesis.Format3) && unreleased.Format3():
+	case name == "format" && value == format.Uint(genesis.Format3) && genesis.NewestFormat() >= genesis.Format3:
 		c.Format = genesis.Format3
 	case name == "quarantine" && (value == format.Text("on") || value == format.Text("off")):
 		c.Quarantine = value.Data == "on"
@@ -255,11 +259,15 @@ func (t *sitting) application(_ format.Address, args format.Values) fault {
 // maxRules bounds an application's rules.
 const maxRules = 1 << 32
 
-// Preview returns the charter that the council would make of one by some calls, or else why it could not. It knows no rows.
+// Preview returns the charter that the council or its nominee would make of one by some calls, or else why it could not. It knows no rows.
 func Preview(g *genesis.Genesis, c *genesis.Charter, motion []format.Leg) (*genesis.Charter, format.Outcome) {
-	t := (&State{genesis: g, height: c.Start, affairs: affairs{newest: c}}).sit(0)
+	t := (&State{genesis: g, genesisHash: g.Hash(), height: c.Start, affairs: affairs{newest: c}}).sit(0)
 	for i, leg := range motion {
-		if f := t.call(format.Address{}, true, leg.Call); f != nil && !slices.Contains([]string{format.CodeNoRow, format.CodeNoCredit}, f.Code) {
+		var actor format.Address
+		if name, _, _ := format.CutMethod(leg.Call); name == methodAccept {
+			actor = c.Nominee
+		}
+		if f := t.call(actor, true, leg.Call); f != nil && !slices.Contains([]string{format.CodeNoRow, format.CodeNoCredit}, f.Code) {
 			return nil, at(i, f)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -17,6 +18,9 @@ import (
 )
 
 func TestNoRealNetworkReachesFormat3(t *testing.T) {
+	if unreleased.Format3() {
+		t.Skip("this build has the tag format3")
+	}
 	g := adopted(t, 1)
 	_, unknown := order.Preview(g.genesis, g.Charter(), []format.Leg{leg("set", "nothing", 3)})
 	if _, got := order.Preview(g.genesis, g.Charter(), []format.Leg{leg("set", "format", 3)}); got != unknown || got.Status != format.Rejected {
@@ -50,10 +54,10 @@ func TestTwoRotationsCannotChangeOnlyTheNodeKey(t *testing.T) {
 	awaitsFormat3(t, "a node key can change alone", func() *governed { return named(t, 1, 1) }, func(g *governed) bool {
 		g.time = order.RotationPause.Milliseconds()
 		old := g.Charter().Roster[0]
-		g.order(g.sign(operatorKey(0), leg("rotate", "v0", account(1), account(2)), leg("rotate", "v0", old.ConsensusKey, account(3))))
+		g.order(g.sign(operatorKey(0), g.rotation("v0", 1, 2), g.rotation("v0", 50, 3)))
 		now := g.book.Newest().Roster[0]
 		if now == old {
-			g.want("", g.sign(operatorKey(0), leg("rotate", "v0", account(1), account(2))))
+			g.want("", g.sign(operatorKey(0), g.rotation("v0", 1, 2)))
 		}
 		return now.ConsensusKey == old.ConsensusKey && now.NodeKey != old.NodeKey
 	})
@@ -104,11 +108,15 @@ func TestFormat3BoundsTheDepthOfAConfig(t *testing.T) {
 }
 
 func TestAThiefOfTheNodeKeyCannotNameTheOperator(t *testing.T) {
-	bug := knownbug.Expect(t, "whoever has a node key before the first charter names its operator")
-	g, thief := newGoverned(t, 1), account(66)
-	g.order(g.sign(nodeKey(0), order.AdoptLeg(thief, nil)))
-	if g.book.Newest().Operators[0].Key == thief {
-		bug.Errorf("the node key alone has named it")
+	unreleased.AllowFormat3(t)
+	g, thief := newGoverned(t, 3, 1, 1), account(66)
+	g.genesis.Format, g.genesis.Validators[0].Operator, g.genesis.Validators[1].Operator = genesis.Format3, account(1), account(2)
+	g.chain = chain{State: order.New(g.genesis), book: genesis.NewBook(g.genesis)}
+	g.order(g.sign(nodeKey(0), order.AdoptLeg(thief, nil)), g.adoption(2))
+	g.want(format.CodeExists, g.sign(nodeKey(1), order.AdoptLeg(thief, nil)))
+	want := []genesis.Operator{{Key: account(1)}, {Key: account(2)}, {Key: format.AddressOf(operatorKey(2))}} // The genesis leaves the last open.
+	if c := g.book.Newest(); c.Format != genesis.Format3 || !slices.Equal(c.Operators, want) {
+		t.Errorf("the first charter has format %d, and the operators %v", c.Format, c.Operators)
 	}
 }
 
@@ -122,21 +130,32 @@ func TestANewNodeKeyCanPayForDueWork(t *testing.T) {
 		return g
 	}
 	awaitsFormat3(t, "a new node key has no quota", found, func(g *governed) bool {
-		g.enact(leg("rotate", "v0", account(1), account(2)), leg("add", "v1", account(3), account(4), account(5), "host:1", ""))
+		g.enact(g.rotation("v0", 1, 2), g.addition("v1", 3, 4, 5))
 		rate := func(key format.Address) uint64 { return cmp.Or(g.Row(key), new(format.Row)).Rate }
 		return rate(account(2)) != 1000 || rate(account(4)) != 1000 || rate(format.AddressOf(nodeKey(0))) != 0
 	})
 }
 
 func TestOneSenderCannotUseUpAnIssuersHoldings(t *testing.T) {
-	bug := knownbug.Expect(t, "one sender can keep an application's further assets out of all others")
-	g := adopted(t, 1)
-	g.enact(leg("application", "a", "rules", 1))
-	var assets []string
-	for i := range bundle.MaxIssuedHoldings {
-		assets = append(assets, fmt.Sprint("a-", i))
+	found := func() *governed {
+		return priced(t, &genesis.Prices{Growth: 1, FounderRows: 1, FounderCredit: 1e9}, format.AddressOf(key))
 	}
-	if g.hand(legA, legB, assets...) == nil && g.hand(legA, legB, "a-X") != nil {
-		bug.Errorf("a key without credit has taken all %d", len(assets))
-	}
+	awaitsFormat3(t, "one sender can keep an application's further assets out of all others", found, func(g *governed) bool {
+		g.enact(leg("application", "a", "rules", 1))
+		var assets []string
+		for i := range bundle.MaxBoughtHoldings {
+			assets = append(assets, fmt.Sprint("a-", i))
+		}
+		must.Do(g.hand(legA, legB, assets[:bundle.MaxIssuedHoldings]...))
+		if g.growth = bundle.HoldingGrowth/2 - 1; g.hand(legA, legB, "a-X") == nil {
+			t.Error("a holding was had for less than its price")
+		}
+		g.growth++
+		shut := g.hand(legA, legB, assets[bundle.MaxIssuedHoldings:]...) != nil
+		if g.hand(legA, legB, "a-X") == nil {
+			t.Error("bought holdings have no bound")
+		}
+		must.Get(order.Restore(g.genesis, g.last, &g.chain))
+		return shut
+	})
 }

@@ -2,6 +2,7 @@ package order
 
 import (
 	"fmt"
+	"slices"
 
 	"tidewater.example/megablock/format"
 )
@@ -47,8 +48,9 @@ type method struct {
 }
 
 const (
-	methodAdopt = "adopt"
-	methodVote  = "vote"
+	methodAdopt  = "adopt"
+	methodVote   = "vote"
+	methodAccept = "accept"
 
 	anyKind, address, number, text = 0, format.KindAddress, format.KindUint, format.KindText
 )
@@ -67,6 +69,19 @@ var methods = map[string]method{
 	"validator":   {"name, field, value", []format.Kind{text, text, anyKind}, true, (*sitting).validator},
 	"rotate":      {"name, consensus key, node key", []format.Kind{text, address, address}, false, (*sitting).rotate},
 	"move":        {"name, mesh, api", []format.Kind{text, text, text}, false, (*sitting).move},
+}
+
+// format3Methods come before those under format 3.
+var format3Methods = map[string]method{
+	methodAccept: {"nothing", nil, false, (*sitting).accept},
+	"add":        methods["add"].withProof("init --join"),
+	"rotate":     methods["rotate"].withProof("amend keys"),
+}
+
+func (m method) withProof(command string) method {
+	m.usage += ", and the keys' proof, as 'megablock " + command + "' prints them"
+	m.kinds = append(slices.Clip(m.kinds), format.KindBytes)
+	return m
 }
 
 // runLegs may leave the sitting half changed, unless the transaction applies.
@@ -96,6 +111,9 @@ func at(leg int, f fault) format.Outcome {
 func (t *sitting) call(actor format.Address, isCouncil bool, encoded []byte) fault {
 	name, rest, _ := format.CutMethod(encoded)
 	m, known := methods[name]
+	if newer, ok := format3Methods[name]; ok && t.hasFormat3() {
+		m, known = newer, true
+	}
 	if !known {
 		return reject(format.CodeBadCall, "the node has no such call, and vote must be the first leg")
 	}

@@ -24,8 +24,9 @@ type Slot struct {
 // Each is kept apart from its cut. One megablock may settle a little of a thousand full
 // cuts, and must not cost its readers more than that little.
 type Leftover struct {
-	Time int64 // of the megablock that ordered it
-	Txs  []*format.Tx
+	Time       int64 // of the megablock that ordered it
+	Txs        []*format.Tx
+	RowCharges RowCharges
 }
 
 func (l Leftover) encode() []byte {
@@ -34,7 +35,8 @@ func (l Leftover) encode() []byte {
 		size += len(tx.Bytes) + 3
 	}
 	b := codec.AppendUint(make([]byte, 0, size), uint64(l.Time))
-	return codec.AppendList(b, l.Txs, func(tx *format.Tx, b []byte) []byte { return codec.AppendBytes(b, tx.Bytes) })
+	b = codec.AppendList(b, l.Txs, func(tx *format.Tx, b []byte) []byte { return codec.AppendBytes(b, tx.Bytes) })
+	return l.RowCharges.append(b)
 }
 
 // ReadLeftover returns a leftover of a height. It has at least one transaction.
@@ -54,6 +56,9 @@ func ReadLeftover(archive Archive, height format.Height, slot Slot) (Leftover, e
 		})
 		if len(l.Txs) == 0 {
 			r.Fail("an empty leftover")
+		}
+		if r.Len() > 0 {
+			l.RowCharges = readRowCharges(r)
 		}
 		return l
 	})
@@ -76,13 +81,13 @@ func (r *Record) Leftovers(g *genesis.Genesis, batches func() ([]*format.Batch, 
 	}
 	left := make(map[Slot][]byte, len(parts)+len(indexes))
 	for _, part := range parts {
-		left[Slot{Part: part}] = Leftover{r.Manifest.Time, cut.singles[part]}.encode()
+		left[Slot{Part: part}] = cut.leftover(cut.singles[part]).encode()
 	}
 	for _, index := range indexes {
 		if index >= len(cut.txs) {
 			return nil, errNoBundle
 		}
-		left[Slot{format.NodePart, index}] = Leftover{r.Manifest.Time, cut.txs[index : index+1]}.encode()
+		left[Slot{format.NodePart, index}] = cut.leftover(cut.txs[index : index+1]).encode()
 	}
 	return left, nil
 }
@@ -133,7 +138,7 @@ func (l leftovers) segment(ordered format.Height, part format.Part) (*Segment, e
 	if err != nil {
 		return nil, err
 	}
-	return newSegment(ordered, left.Time, l.rules(ordered, part), left.Txs), nil
+	return newSegment(ordered, l.rules(ordered, part), left), nil
 }
 
 func (l leftovers) bundle(at format.Position) (*bundle.Bundle, error) {
@@ -141,7 +146,7 @@ func (l leftovers) bundle(at format.Position) (*bundle.Bundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	return asBundle(l.genesis, at, left.Txs[0])
+	return asBundle(l.genesis, at, left)
 }
 
 // A Recollection finds the work of one megablock, a piece at a time: in its own cut, or else among leftovers.
@@ -172,7 +177,7 @@ func (r Recollection) Segment(ordered format.Height, part format.Part) (*Segment
 	if err != nil {
 		return nil, err
 	}
-	return newSegment(ordered, r.manifest.Time, r.earlier.rules(ordered, part), cut.singles[part]), nil
+	return newSegment(ordered, r.earlier.rules(ordered, part), cut.leftover(cut.singles[part])), nil
 }
 
 // Bundle returns a bundle that the megablock settled.
@@ -187,16 +192,17 @@ func (r Recollection) Bundle(at format.Position) (*bundle.Bundle, error) {
 	if at.Index >= len(cut.txs) {
 		return nil, errNoBundle
 	}
-	return asBundle(r.earlier.genesis, at, cut.txs[at.Index])
+	return asBundle(r.earlier.genesis, at, cut.leftover(cut.txs[at.Index:at.Index+1]))
 }
 
 var errNoBundle = errors.New("a cut lacks a bundle that it is said to have ordered")
 
-func asBundle(g *genesis.Genesis, at format.Position, tx *format.Tx) (*bundle.Bundle, error) {
-	b, outcome := bundle.New(g, at, tx)
+func asBundle(g *genesis.Genesis, at format.Position, left Leftover) (*bundle.Bundle, error) {
+	b, outcome := bundle.New(g, at, left.Txs[0])
 	if b == nil {
 		return nil, fmt.Errorf("%w: %s", errNoBundle, outcome.Reason)
 	}
+	b.RowCharge = left.RowCharges[b.Tx.ID]
 	return b, nil
 }
 
@@ -204,6 +210,11 @@ func asBundle(g *genesis.Genesis, at format.Position, tx *format.Tx) (*bundle.Bu
 type pastCut struct {
 	txs     []*format.Tx
 	singles [][]*format.Tx
+	record  *Record
+}
+
+func (c *pastCut) leftover(txs []*format.Tx) Leftover {
+	return Leftover{c.record.Manifest.Time, txs, c.record.Placement.RowCharges.of(txs)}
 }
 
 func loadCut(g *genesis.Genesis, record *Record, load func() ([]*format.Batch, error)) (*pastCut, error) {
@@ -211,7 +222,7 @@ func loadCut(g *genesis.Genesis, record *Record, load func() ([]*format.Batch, e
 	if err != nil {
 		return nil, err
 	}
-	cut := &pastCut{flatten(batches), make([][]*format.Tx, len(g.Applications))}
+	cut := &pastCut{flatten(batches), make([][]*format.Tx, len(g.Applications)), record}
 	skipped := record.Placement.Skipped
 	for index, tx := range cut.txs {
 		if len(skipped) > 0 && skipped[0] == index {

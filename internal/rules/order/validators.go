@@ -56,10 +56,25 @@ func (t *sitting) add(_ format.Address, args format.Values) fault {
 		return f
 	}
 	c.Roster, c.Operators = append(c.Roster, v), append(c.Operators, genesis.Operator{Key: args[3].Address()})
+	if f := t.checkProof(v, args[3].Address(), args); f != nil {
+		return f
+	}
 	if t.hasFormat3() {
 		t.raiseRate(v.NodeKey, t.genesis.FirstPrices().FounderRate)
 	}
 	return valid(c.Roster.Validate())
+}
+
+// checkProof rejects keys that have not signed a call's last argument, where the format asks for that.
+func (t *sitting) checkProof(v genesis.Validator, operator format.Address, args format.Values) fault {
+	if !t.hasFormat3() {
+		return nil
+	}
+	seat := genesis.Seat{Genesis: t.genesisHash, Name: v.Name, ConsensusKey: v.ConsensusKey, NodeKey: v.NodeKey, Operator: operator}
+	if !seat.IsProven([]byte(args[len(args)-1].Data)) {
+		return reject(format.CodeBadCall, "the proof is not that of these keys, for this validator and network: some part of the call is mistyped")
+	}
+	return nil
 }
 
 // raiseRate lets a new node key pay for the work that falls due. A full table keeps no key from changing.
@@ -136,6 +151,9 @@ func (t *sitting) rotate(actor format.Address, args format.Values) fault {
 		}
 		retired := v.NodeKey
 		v.ConsensusKey, v.NodeKey = consensus, node
+		if f := t.checkProof(*v, format.Address{}, args); f != nil {
+			return f
+		}
 		if row, ok := t.row(retired); ok && t.hasFormat3() {
 			rate := row.Rate
 			row.Rate, row.Quota = 0, 0

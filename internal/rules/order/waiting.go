@@ -45,6 +45,7 @@ type Page struct {
 func newPage(bundles []*bundle.Bundle) *Page {
 	p := &Page{Bundles: bundles, Every: bundles[0].Apps, Lightest: math.MaxInt, expiry: math.MaxUint64}
 	ids, last := make([]byte, 0, len(bundles)*len(format.ID{})), 0
+	var charges RowCharges
 	for _, b := range bundles {
 		p.Any |= b.Apps
 		p.Every &= b.Apps
@@ -52,9 +53,9 @@ func newPage(bundles []*bundle.Bundle) *Page {
 		p.expiry = min(p.expiry, b.Tx.ID.Expiry())
 		p.steps = codec.AppendUint(p.steps, b.Position.Index-last)
 		last = b.Position.Index
-		ids = append(ids, b.Tx.ID[:]...)
+		ids, charges = append(ids, b.Tx.ID[:]...), charges.with(b.Tx, b.RowCharge)
 	}
-	p.digest = format.Sum(ids)
+	p.digest = format.Sum(charges.append(ids))
 	return p
 }
 

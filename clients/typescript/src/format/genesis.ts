@@ -14,14 +14,16 @@ export interface Validator {
 export interface Charter {
   hash: Uint8Array;
   start: number;
+  /** It is 1 until the network has adopted a charter. */
+  format: number;
   blockIntervalMs: number;
   /** By slot. One without power has no say. */
   validators: Validator[];
   /** `schema` is the hash of the application's schema, if the charter has one. */
   applications: { name: string; singlesOnly: boolean; schema?: Uint8Array; legPrice: bigint }[];
-  /** In credit: of a signed byte, a byte of growth, and a node leg. */
-  prices: { byte: bigint; growth: bigint; node: bigint };
-  /** The council, the operators and the node keys, whose node legs are free. */
+  /** In credit: of a signed byte, a byte of growth, a node leg, and a row. */
+  prices: { byte: bigint; growth: bigint; node: bigint; row: bigint };
+  /** The council, its nominee, the operators and the node keys, whose node legs are free. */
   governors: Uint8Array[];
 }
 
@@ -64,18 +66,22 @@ function nanoseconds(duration: string): bigint {
   return terms.reduce((sum, [, integer, fraction = "", unit]) => sum + (BigInt(integer + fraction) * units[unit]) / 10n ** BigInt(fraction.length), 0n);
 }
 
+const newestFormat = 3n;
+
 const priceNames = ["byte", "leg", "growth", "row", "public_rate", "founder_rows", "founder_rate", "founder_credit"] as const;
 
 /** Reads the text of `genesis.json`. All trust rests on it, so compare its hash with one from a source that you trust. */
 export function parseGenesis(file: string): Genesis {
   const json = file.replace(/^\uFEFF/, "");
   JSON.parse(json); // What follows takes the syntax for granted.
-  const g = object(json, "network", "time", "block_interval", "window", "quarantine", "validators", "applications", "accounts", "founders", "prices");
+  const g = object(json, "format", "network", "time", "block_interval", "window", "quarantine", "validators", "applications", "accounts", "founders", "prices");
   const [, seconds, fraction = "", zone] = /^(\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d)(?:\.(\d+))?(Z|[+-]\d\d:\d\d)$/.exec(text(g.time)) ?? [];
   wellFormed(seconds, "the genesis has no time such as 2027-01-15T09:00:00Z");
   const interval = nanoseconds(text(g.block_interval));
+  const operators: Uint8Array[] = [];
   const validators = members(g.validators).map((json): Validator => {
-    const v = object(json, "name", "power", "consensus_key", "node_key", "mesh", "api");
+    const v = object(json, "name", "power", "consensus_key", "node_key", "operator", "mesh", "api");
+    operators.push(unhex(text(v.operator) || "0".repeat(64), 32));
     return { name: text(v.name), power: whole(v.power), consensusKey: unhex(text(v.consensus_key), 32), nodeKey: unhex(text(v.node_key), 32), api: text(v.api) };
   });
   const applications = members(g.applications).map((json) => object(json, "name", "singles_only", "issues", "holdings", "config", "max_growth"));
@@ -95,11 +101,15 @@ export function parseGenesis(file: string): Genesis {
   if (founders.length || priced || applications.some((a) => whole(a.max_growth))) w.list(applications, (a) => w.uint(whole(a.max_growth)));
   if (founders.length || priced) w.list(founders, (founder) => w.raw(unhex(text(founder), 32)));
   if (priced) for (const name of priceNames) w.uint(whole(object(g.prices, ...priceNames)[name]));
+  const [format, inner, outer] = [whole(g.format), hash(w.done()), new Writer()];
+  wellFormed(format === 0n || format === newestFormat, `the genesis has format ${format}, which this release cannot follow`);
+  wellFormed(format > 0n || !operators.some((operator) => operator.some(Boolean)), "a validator's operator needs format 3");
+  outer.raw(tag("G")).uint(0).uint(format).raw(inner).list(operators, (operator) => outer.raw(operator));
 
   return {
-    hash: hash(w.done()), start: 0, network: text(g.network), window: Number(whole(g.window)), blockIntervalMs: Number(interval) / 1e6,
+    hash: format ? hash(outer.done()) : inner, format: 1, start: 0, network: text(g.network), window: Number(whole(g.window)), blockIntervalMs: Number(interval) / 1e6,
     validators, applications: applications.map((a) => ({ name: text(a.name), singlesOnly: a.singles_only === "true", legPrice: 0n })),
-    prices: { byte: 0n, growth: 0n, node: 0n }, governors: [],
+    prices: { byte: 0n, growth: 0n, node: 0n, row: 0n }, governors: [],
   };
 }
 
@@ -107,7 +117,8 @@ export function decodeCharter(bytes: Uint8Array): Charter & { previous: Uint8Arr
   return decode(bytes, (r) => {
     const uints = (length: number) => Array.from({ length }, () => r.uint());
     r.expect("A");
-    const [previous, start, , council, interval] = [r.raw(32), r.number(), r.uint(), r.raw(32), r.number(), r.bool()];
+    const [previous, start, format, council, interval] = [r.raw(32), r.number(), r.uint(), r.raw(32), r.number(), r.bool()];
+    wellFormed(format >= 2n && format <= newestFormat, `a charter has format ${format}, which this release cannot follow`);
     const governors = [council];
     const validators = r.list((): Validator => {
       const [name, power, consensusKey, nodeKey, operator, , , api] = [r.text(), r.uint(), r.raw(32), r.raw(32), r.raw(32), r.uint(), r.text(), r.text()];
@@ -119,10 +130,14 @@ export function decodeCharter(bytes: Uint8Array): Charter & { previous: Uint8Arr
         [r.name(), r.bool(), r.list(() => r.name()), r.list(() => [r.name(), r.uint()]), r.bytes(), r.uint(), r.raw(32), r.bool(), uints(6)];
       return { name, singlesOnly, schema: schema.some(Boolean) ? schema : undefined, legPrice };
     });
-    const [byte, growth] = uints(4);
+    const [byte, growth, row] = uints(4);
     r.bytes(); // the cashier
-    const prices = { byte, growth, node: r.left ? r.uint() : 0n };
-    return { hash: hash(bytes), previous, start, blockIntervalMs: interval / 1e6, validators, applications, prices, governors: governors.filter((a) => a.some(Boolean)) };
+    const prices = { byte, growth, row, node: r.left ? r.uint() : 0n };
+    if (format >= 3n) {
+      governors.push(r.raw(32));
+      r.raw(32 * applications.length); // the hashes of the configs
+    }
+    return { hash: hash(bytes), previous, start, format: Number(format), blockIntervalMs: interval / 1e6, validators, applications, prices, governors: governors.filter((a) => a.some(Boolean)) };
   });
 }
 

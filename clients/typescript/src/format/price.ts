@@ -3,7 +3,7 @@ import { equal } from "./bytes.js";
 import type { Charter } from "./genesis.js";
 import { nodePart, type Outcome, type Place } from "./results.js";
 import { type Body, encodeBody } from "./transaction.js";
-import type { Address } from "./values.js";
+import { type Address, encodeCall } from "./values.js";
 
 /** The credit that ordering takes for a transaction under a charter. */
 export function priceOf({ prices, applications, governors }: Charter, body: Body): bigint {
@@ -17,6 +17,12 @@ export function priceOf({ prices, applications, governors }: Charter, body: Body
     sum += price;
   }
   return BigInt(encodeBody(body).length) * prices.byte + BigInt(legs.length) * sum;
+}
+
+/** What the legs that open rows for others take, if they apply. Those after a vote are the council's. */
+export function openingsOf({ prices }: Charter, { legs }: Body): bigint {
+  const count = (method: Uint8Array) => legs.filter(({ application, call }) => !application && equal(call.subarray(0, method.length), method)).length;
+  return count(encodeCall("vote")) > 0 ? 0n : BigInt(count(encodeCall("open"))) * prices.row;
 }
 
 /** Ordering looks at the reference after it has charged. */

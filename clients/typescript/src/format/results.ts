@@ -76,6 +76,25 @@ export const decodeReceipt = (bytes: Uint8Array): Claim => decode(bytes, (r) => 
 
 export const hasOutputs = ({ path }: Claim): boolean => path.length > 1 && !path[0].left && equal(path[0].hash, zeros);
 
+/** What a result says beyond its outcome, from charter format 3 on. */
+export interface Marks {
+  /** The credit that was taken for rows which its reference or its lock legs opened. */
+  rowCharge: bigint;
+  /** It used its reference, although ordering also gives its code before that. */
+  usedReference: boolean;
+}
+
+export const marksBytes = 9;
+/** A sibling that begins so is no hash, and ends in marks. */
+export const marksPrefix = zeros.subarray(marksBytes);
+
+export function marksOf(claim: Claim): Marks | undefined {
+  const sibling = claim.path.at(hasOutputs(claim) ? 2 : 0)?.hash;
+  return sibling && equal(sibling.subarray(0, marksPrefix.length), marksPrefix) ? decode(sibling.subarray(marksPrefix.length), readMarks) : undefined;
+}
+
+export const readMarks = (r: Reader): Marks => ({ rowCharge: BigInt(`0x${hex(r.raw(8))}`), usedReference: r.bool() });
+
 export const leafOf = ({ ordered, index, result }: Pick<Claim, "ordered" | "index" | "result">): Uint8Array =>
   hash(new Writer().u8(0).uint(ordered).uint(index).raw(result).done());
 

@@ -28,12 +28,12 @@ function fed({ call, feeds = [] }: Leg, outputs: Output[]): Uint8Array {
   return concat(call.subarray(0, feeds[0]?.offset), ...rest);
 }
 
-export function belongs(subject: Subject, { transaction: t, receipt: { outcome, outputs, part } }: Entry): boolean {
+export function belongs(subject: Subject, { transaction: t, receipt: { outcome, outputs, part, marks } }: Entry): boolean {
   if (outcome.status === "refused" || outcome.status === "expired") return false;
   if ("application" in subject) return t.legs.some((leg) => leg.application === subject.application);
   const isSubject = (value: unknown) => value instanceof Address && value.equals(subject.account);
   if (subject.reference) {
-    const unused = outcome.status !== "applied" && part === nodePart && orderingCodes.includes(outcome.code);
+    const unused = outcome.status !== "applied" && part === nodePart && orderingCodes.includes(outcome.code) && !marks?.usedReference;
     return !unused && t.reference === subject.reference && isSubject(t.parties[0]?.account ?? t.sender);
   }
   if (isSubject(t.sender) || t.parties.some((party) => isSubject(party.account))) return true;

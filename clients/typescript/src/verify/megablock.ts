@@ -61,11 +61,11 @@ export async function verifyMegablock(certificate: Certificate, transcript: Uint
     const segments = await verifyResults(sent.results, roots[i], signal);
     proven(sent.segments.length === segments.length && segments.every(({ length }, i) => length === sent.segments[i].transactions.length),
       "there are more or fewer transactions than results");
-    settled.push(segments.flatMap((results, segment) => results.map(({ id, outcome, outputs, ordered, index }): Settled => {
+    settled.push(segments.flatMap((results, segment) => results.map(({ id, outcome, outputs, marks, ordered, index }): Settled => {
       const purses = part === nodePart ? bundles[index - (results.length - bundles.length)] : undefined;
       const transaction = part !== nodePart || purses ? decodeTransaction(sent.segments[segment].transactions[index]) : undefined;
       proven(!transaction || transaction.id === id, "a transaction is not its result's");
-      return { receipt: { id, outcome, outputs, height: certificate.height, part, ordered, index, certificate }, transaction: transaction?.body, purses };
+      return { receipt: { id, outcome, outputs, ...(marks && { marks }), height: certificate.height, part, ordered, index, certificate }, transaction: transaction?.body, purses };
     })));
   }
   return { certificate, settled: settled.flat() };

@@ -1,8 +1,8 @@
 // A part's results. They take a hundred times their size once decoded, so they are held to their root first.
 import { proven, wellFormed } from "../errors.js";
-import { decode, equal, hash, hex, type Reader, tag, zeros } from "../format/bytes.js";
+import { concat, decode, equal, hash, hex, type Reader, tag, zeros } from "../format/bytes.js";
 import { fold } from "../format/merkle.js";
-import { leafOf, type Output, readOutcome, readOutputs, type Roots } from "../format/results.js";
+import { leafOf, type Marks, marksBytes, marksPrefix, type Output, readMarks, readOutcome, readOutputs, type Roots } from "../format/results.js";
 
 /** More than a part can have, as in the Go client. */
 const mostResults = 1 << 20;
@@ -13,7 +13,9 @@ function skipOutputs(r: Reader): void {
   for (let lists = 2 * r.number(); lists > 0; lists--) for (let items = r.number(); items > 0; items--) r.skip();
 }
 
-/** Finds where each result and its outputs lie. Result i of a segment is between its edges i and i + 1. */
+type Span = [start: number, end: number];
+
+/** Finds where each result, its outputs and its marks lie. Result i of a segment is between its edges i and i + 1. */
 const survey = (bytes: Uint8Array, mostSegments: number) => decode(bytes, (r) => {
   let room = mostResults;
   const segments = r.list(() => {
@@ -28,28 +30,35 @@ const survey = (bytes: Uint8Array, mostSegments: number) => decode(bytes, (r) =>
       }
       edges.push(r.offset);
     }
-    return { ordered, edges, outputs: new Map<number, [number, number]>() };
+    return { ordered, edges, outputs: new Map<number, Span>(), marks: new Map<number, Span>() };
   }, mostSegments);
-  for (let count = r.left > 0 ? r.number() : 0, last = -1; count > 0; count--) {
-    const [segment, index, start] = [r.number(), r.number(), r.offset];
-    wellFormed(segments.at(segment)?.edges.at(index + 1) && segment * mostResults + index > last, "outputs are of no result, or out of order");
-    last = segment * mostResults + index;
-    skipOutputs(r);
-    segments[segment].outputs.set(index, [start, r.offset]);
+  for (const tail of ["outputs", "marks"] as const) {
+    if (r.left === 0) break;
+    let count = r.number();
+    wellFormed(count > 0 || (tail === "outputs" && r.left > 0), `an empty list of ${tail} is not left out`);
+    for (let last = -1; count > 0; count--) {
+      const [segment, index, start] = [r.number(), r.number(), r.offset];
+      wellFormed(segments.at(segment)?.edges.at(index + 1) && segment * mostResults + index > last, `${tail} are of no result, or out of order`);
+      last = segment * mostResults + index;
+      if (tail === "outputs") skipOutputs(r);
+      else wellFormed(r.raw(marksBytes).some(Boolean), "marks say nothing");
+      segments[segment][tail].set(index, [start, r.offset]);
+    }
   }
   return segments;
 });
 
 export async function rootOfResults(bytes: Uint8Array, mostSegments: number, signal?: AbortSignal): Promise<Uint8Array> {
   const roots = [];
-  for (const { ordered, edges, outputs } of survey(bytes, mostSegments)) {
+  for (const { ordered, edges, outputs, marks } of survey(bytes, mostSegments)) {
     const subtrees = [];
     for (let first = 0; first < edges.length - 1; first += leavesPerTurn) {
       if (first > 0) await new Promise((resume) => setTimeout(resume));
       signal?.throwIfAborted();
       subtrees.push(fold(edges.slice(first + 1, first + 1 + leavesPerTurn).map((end, i) => {
         const [leaf, span] = [leafOf({ ordered, index: first + i, result: bytes.subarray(edges[first + i], end) }), outputs.get(first + i)];
-        return span ? fold([leaf, zeros, hash(tag("O"), bytes.subarray(...span))]) : leaf;
+        const [whole, marked] = [span ? fold([leaf, zeros, hash(tag("O"), bytes.subarray(...span))]) : leaf, marks.get(first + i)];
+        return marked ? fold([whole, concat(marksPrefix, bytes.subarray(...marked))]) : whole;
       })));
     }
     roots.push(fold(subtrees));
@@ -60,9 +69,10 @@ export async function rootOfResults(bytes: Uint8Array, mostSegments: number, sig
 export const decodeResults = (bytes: Uint8Array) => decode(bytes, (r) => {
   const segments = r.list(() => {
     const [ordered, results] = [r.number(), r.list(() => ({ id: hex(r.raw(32)), outcome: readOutcome(r), outputs: [] as Output[] }))];
-    return results.map((result, index) => ({ ...result, ordered, index }));
+    return results.map((result, index): typeof result & { ordered: number; index: number; marks?: Marks } => ({ ...result, ordered, index }));
   });
-  if (r.left > 0) wellFormed(r.list(() => (segments[r.number()][r.number()].outputs = readOutputs(r))).length > 0, "an empty list of outputs is not left out");
+  if (r.left > 0) r.list(() => (segments[r.number()][r.number()].outputs = readOutputs(r)));
+  if (r.left > 0) r.list(() => (segments[r.number()][r.number()].marks = readMarks(r)));
   return segments;
 });
 

@@ -2,7 +2,7 @@ import { type shelf, verify } from "#platform";
 import { proven } from "../errors.js";
 import { concat, decode, equal, hash, hex, tag } from "../format/bytes.js";
 import { type Charter, decodeCharter, type Genesis, powerOf, type Validator } from "../format/genesis.js";
-import { type Claim, decodeOutputs, encodeLapse, hasOutputs, nodePart, type Outcome, type Output, type Place, resultsRoot } from "../format/results.js";
+import { type Claim, decodeOutputs, encodeLapse, hasOutputs, type Marks, marksOf, nodePart, type Outcome, type Output, type Place, resultsRoot } from "../format/results.js";
 import { expiryOf } from "../format/transaction.js";
 import { type Certificate, validatorsHash, verifyCertificate } from "./certificate.js";
 
@@ -12,6 +12,7 @@ export interface Receipt extends Place {
   outcome: Outcome;
   /** One for each leg, or none at all if no leg returned or emitted anything. */
   outputs: Output[];
+  marks?: Marks;
   certificate: Certificate;
 }
 
@@ -26,7 +27,8 @@ export function verifyReceipt(claim: Claim, outputs: Uint8Array, id: string, cer
   const roots = part === nodePart ? certificate.node : certificate.applications.at(part);
   proven(roots && equal(resultsRoot(claim), roots.results), "the receipt does not lead to the results root");
   proven(hasOutputs(claim) ? !path[1].left && equal(path[1].hash, hash(tag("O"), outputs)) : outputs.length === 0, "the outputs are not the receipt's");
-  return { id, outcome, height, part, ordered, index, outputs: outputs.length > 0 ? decodeOutputs(outputs) : [], certificate };
+  const marks = marksOf(claim);
+  return { id, outcome, height, part, ordered, index, outputs: outputs.length > 0 ? decodeOutputs(outputs) : [], ...(marks && { marks }), certificate };
 }
 
 const sameValidators = ({ validators: a }: Charter, { validators: b }: Charter) =>

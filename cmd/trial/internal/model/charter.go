@@ -21,6 +21,7 @@ type Charter struct {
 // Charters follows a network's adoption and its amendments.
 type Charters struct {
 	founding  Charter                // holds until a charter starts
+	bound     map[int]format.Address // the operators that the genesis names
 	votes     map[int]string         // by slot: the programs, or the motion
 	operators map[int]format.Address // those that no charter has yet
 	rules     []uint64               // of the first charter; nil until a vote has passed
@@ -31,14 +32,17 @@ type Charters struct {
 
 // NewCharters returns those of the genesis, which are none. On a real network the first rules are 0.
 func NewCharters(g *genesis.Genesis, firstRules uint64) *Charters {
-	founding := Charter{Operators: map[int]format.Address{}}
-	for _, v := range g.Validators {
+	founding, bound := Charter{Operators: map[int]format.Address{}}, map[int]format.Address{}
+	for slot, v := range g.Validators {
+		if v.Operator != (format.Address{}) {
+			bound[slot] = v.Operator
+		}
 		founding.Validators = append(founding.Validators, Validator{v.Name, v.Power, v.ConsensusKey, v.NodeKey})
 	}
 	for _, a := range g.Applications {
 		founding.Applications = append(founding.Applications, Application{Name: a.Name, Rules: firstRules})
 	}
-	return &Charters{founding: founding, votes: map[int]string{}, operators: map[int]format.Address{}}
+	return &Charters{founding: founding, bound: bound, votes: map[int]string{}, operators: map[int]format.Address{}}
 }
 
 // Announced returns the charters so far, oldest first.
@@ -113,6 +117,7 @@ func (c *Charters) Close(height format.Height) {
 		return
 	}
 	if c.announced == nil {
+		maps.Copy(c.operators, c.bound)
 		for part, rules := range c.rules {
 			next.Applications[part].Rules = rules
 		}

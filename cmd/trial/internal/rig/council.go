@@ -116,23 +116,25 @@ func public(key ed25519.PrivateKey) string { return "@" + format.AddressOf(key).
 
 // prepareValidators returns a phase's calls for validators, and makes the keys that those name.
 func (c *Council) prepareValidators(phase int) (calls []string, err error) {
-	w, nodes := c.Plan.Workload, c.Plan.Network.Nodes
+	w, nodes, network := c.Plan.Workload, c.Plan.Network.Nodes, c.Plan.Network.Genesis.Hash()
 	for _, k := range c.subjects(phase, workload.Join) {
 		n, site := &nodes[c.successor(k).index], c.Plan.Sites[c.successor(k).index]
-		calls = append(calls, fmt.Sprintf("add %s %s %s %s %q %q", n.Name, public(n.ConsensusKey), public(n.NodeKey), public(n.OperatorKey), site.Mesh, "http://"+site.API))
+		calls = append(calls, fmt.Sprintf("add %s %s %s %s %q %q %v", n.Name, public(n.ConsensusKey), public(n.NodeKey), public(n.OperatorKey), site.Mesh, "http://"+site.API,
+			genesis.ProveKeys(network, n.Name, n.ConsensusKey, n.NodeKey, format.AddressOf(n.OperatorKey))))
 	}
 	for _, k := range c.subjects(phase, workload.HandOver) {
 		calls = append(calls, fmt.Sprintf("validator %s power %d, remove %s", nodes[c.successor(k).index].Name, w.Powers()[k.index%w.Validators], nodes[k.index].Name))
 	}
 	for _, k := range c.subjects(phase, workload.Rotate) {
-		next := func(kind, file string) string {
+		next := func(kind, file string) ed25519.PrivateKey {
 			seed := w.Derive(kind, k.index, phase)
 			key := ed25519.NewKeyFromSeed(seed[:])
 			err = errors.Join(err, keyfile.Save(file, key))
-			return public(key)
+			return key
 		}
 		node := next("node key", k.home.Successor().NodeKeyFile()) // first, as by 'megablock amend keys'
-		calls = append(calls, fmt.Sprintf("rotate %s %s %s", nodes[k.index].Name, next("consensus key", k.home.Successor().ConsensusKeyFile()), node))
+		name, consensus := nodes[k.index].Name, next("consensus key", k.home.Successor().ConsensusKeyFile())
+		calls = append(calls, fmt.Sprintf("rotate %s %s %s %v", name, public(consensus), public(node), genesis.ProveKeys(network, name, consensus, node, format.Address{})))
 	}
 	return calls, err
 }

@@ -307,7 +307,9 @@ type GetStatusResponse struct {
 	// The consensus key and the node key that wait in its home to replace its own.
 	NextKeys []string `protobuf:"bytes,44,rep,name=next_keys,json=nextKeys,proto3" json:"next_keys,omitempty"`
 	// It is a validator that has no voting power, and gets none from a pending change.
-	Powerless     bool `protobuf:"varint,45,opt,name=powerless,proto3" json:"powerless,omitempty"`
+	Powerless bool `protobuf:"varint,45,opt,name=powerless,proto3" json:"powerless,omitempty"`
+	// The last format of a charter that its release follows. Zero stands for 2.
+	NewestFormat  uint64 `protobuf:"varint,60,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +538,13 @@ func (x *GetStatusResponse) GetPowerless() bool {
 		return x.Powerless
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetNewestFormat() uint64 {
+	if x != nil {
+		return x.NewestFormat
+	}
+	return 0
 }
 
 // A Stall is what a node knows of a height that does not commit.
@@ -1097,7 +1106,7 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1dmegablock/api/v1/status.proto\x12\x10megablock.api.v1\",\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
-	"\asamples\x18\x01 \x03(\fR\asamples\"\xf3\a\n" +
+	"\asamples\x18\x01 \x03(\fR\asamples\"\x98\b\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12!\n" +
@@ -1128,7 +1137,8 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\apending\x18  \x03(\tR\apending\x12\x12\n" +
 	"\x04busy\x18! \x01(\bR\x04busy\x12\x1b\n" +
 	"\tnext_keys\x18, \x03(\tR\bnextKeys\x12\x1c\n" +
-	"\tpowerless\x18- \x01(\bR\tpowerless\"\x83\x01\n" +
+	"\tpowerless\x18- \x01(\bR\tpowerless\x12#\n" +
+	"\rnewest_format\x18< \x01(\x04R\fnewestFormat\"\x83\x01\n" +
 	"\x05Stall\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1b\n" +
