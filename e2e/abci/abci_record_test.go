@@ -32,6 +32,7 @@ var abciFaults = flag.Int("abci-faults", 6, "how many faults the recorded ABCI a
 type rollBook struct {
 	abci.BaseApplication
 	dir, hazard        string
+	release            string // If it has one, it saves each block, as an upgrade needs. The second marks each name with a plus.
 	committed, pending roll
 }
 
@@ -50,7 +51,7 @@ func parseRoll(text []byte) (r roll) {
 }
 
 func init() {
-	b := &rollBook{dir: os.Getenv("ABCI_DATA"), hazard: os.Getenv("ROLL_BOOK_HAZARD")}
+	b := &rollBook{dir: os.Getenv("ABCI_DATA"), hazard: os.Getenv("ROLL_BOOK_HAZARD"), release: os.Getenv("ROLL_BOOK_RELEASE")}
 	if b.hazard == "" {
 		return
 	}
@@ -78,6 +79,9 @@ func (b *rollBook) FinalizeBlock(_ context.Context, request *abci.RequestFinaliz
 	r, response := b.committed, new(abci.ResponseFinalizeBlock)
 	for _, tx := range request.Txs {
 		name, _, _ := strings.Cut(string(tx), " ")
+		if b.release == "2" {
+			name, r.Hash = name+"+", format.Sum(r.Hash[:])
+		}
 		r.Names, response.TxResults = append(r.Names, name), append(response.TxResults, &abci.ExecTxResult{})
 	}
 	r.Lengths, r.Hash = append(r.Lengths, len(r.Names)), format.Sum(append(r.Hash[:], must.Get(request.Marshal())...))
@@ -93,7 +97,7 @@ func (b *rollBook) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseC
 		b.committed.Snapshot = nil
 		b.committed.Snapshot = must.Get(json.Marshal(b.committed))
 	}
-	if b.committed.number()%3 != 0 {
+	if b.committed.number()%3 != 0 && b.release == "" {
 		return new(abci.ResponseCommit), nil
 	}
 	next := filepath.Join(b.dir, "next")
@@ -139,10 +143,13 @@ func (b *rollBook) ApplySnapshotChunk(_ context.Context, request *abci.RequestAp
 
 // A rollRecord is what the clients of a rollBook have been told.
 type rollRecord struct {
+	query    client.Query
 	mu       sync.Mutex
 	receipts map[string]*client.Receipt
 	reads    []rollRead
 }
+
+var rollQuery = client.Query{Application: "kv", Key: []byte("names"), Unproven: true}
 
 type rollRead struct {
 	height format.Height
@@ -152,14 +159,38 @@ type rollRead struct {
 func (r *rollRecord) read(ctx context.Context, c *client.Client, options client.ReadOptions) (rollRead, bool) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	answer, err := c.Query(ctx, client.Query{Application: "kv", Key: []byte("names"), Unproven: true}, options)
+	answer, err := c.Query(ctx, r.query, options)
 	if err != nil {
 		return rollRead{}, false
+	}
+	if !r.query.Unproven && len(answer.Value) > 0 { // It is on the kit.
+		answer.Value = []byte(must.Get(format.ParseValues(answer.Value))[0].Data)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.reads = append(r.reads, rollRead{answer.Height, string(answer.Value)})
 	return r.reads[len(r.reads)-1], true
+}
+
+func (r *rollRecord) keepReading(ctx context.Context, c *client.Client) {
+	for pace := time.Tick(BlockInterval / 2); ctx.Err() == nil; <-pace {
+		if newest, ok := r.read(ctx, c, client.ReadOptions{}); ok && newest.height > 8 {
+			r.read(ctx, c, client.ReadOptions{Height: newest.height - rand.N[format.Height](8)})
+		}
+	}
+}
+
+// awaitRead waits until a node serves the roll at a height or later, and checks that it has never disagreed.
+func (r *rollRecord) awaitRead(v *Node, least format.Height) (last rollRead) {
+	c := v.Connect(v)
+	Await(v.T, v.Name+" to serve the roll", func() (ok bool) {
+		last, ok = r.read(v.T.Context(), c, client.ReadOptions{MinHeight: least})
+		return ok
+	})
+	if evidence, _ := filepath.Glob(filepath.Join(v.DataDir(), "evidence/*")); len(evidence) > 0 {
+		v.T.Errorf("%s has disagreed with the others", v.Name)
+	}
+	return last
 }
 
 func (r *rollRecord) applied() (count int) {
@@ -212,7 +243,7 @@ func TestAnABCIApplicationKeepsItsWordThroughRandomKills(t *testing.T) {
 	Start(n.Nodes...)
 	AwaitReady(n.Nodes...)
 
-	record := &rollRecord{receipts: map[string]*client.Receipt{}}
+	record := &rollRecord{query: rollQuery, receipts: map[string]*client.Receipt{}}
 	ctx, stop := context.WithCancel(t.Context())
 	var clients sync.WaitGroup
 	defer clients.Wait()
@@ -234,13 +265,7 @@ func TestAnABCIApplicationKeepsItsWordThroughRandomKills(t *testing.T) {
 	}
 	for _, v := range n.Nodes {
 		c := n.Connect(v)
-		clients.Go(func() {
-			for pace := time.Tick(BlockInterval / 2); ctx.Err() == nil; <-pace {
-				if newest, ok := record.read(ctx, c, client.ReadOptions{}); ok && newest.height > 8 {
-					record.read(ctx, c, client.ReadOptions{Height: newest.height - rand.N[format.Height](8)})
-				}
-			}
-		})
+		clients.Go(func() { record.keepReading(ctx, c) })
 	}
 
 	faults := []func(v *Node){
@@ -272,14 +297,7 @@ func TestAnABCIApplicationKeepsItsWordThroughRandomKills(t *testing.T) {
 	var last rollRead
 	least := n.Client.Height()
 	for _, v := range n.Nodes {
-		c := n.Connect(v)
-		Await(t, v.Name+" to serve the roll", func() (ok bool) {
-			last, ok = record.read(t.Context(), c, client.ReadOptions{MinHeight: least})
-			return ok
-		})
-		if evidence, _ := filepath.Glob(filepath.Join(v.DataDir(), "evidence/*")); len(evidence) > 0 {
-			t.Errorf("%s has disagreed with the others", v.Name)
-		}
+		last = record.awaitRead(v, least)
 		log := ReadFile(t, v.Home.LogFile("kv"))
 		t.Logf("%s: %d ends, %d reruns, %d restores", v.Name, strings.Count(log, "megablock: "), strings.Count(log, "has lost blocks"),
 			strings.Count(ReadFile(t, v.Home.Path("node.log")), "restored an application"))

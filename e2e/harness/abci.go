@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -133,7 +134,17 @@ func WantKVCount(n *Network, want string, least format.Height, nodes ...*Node) {
 
 // KillKV kills the process of the application kv that a file names, as soon as there is one. The file outlives a killed parent, and
 // its number may be a stranger's by then. So the process is first held by a handle, and then recognized by its environment.
-func (v *Node) KillKV(pidFile string) {
+func (v *Node) KillKV(pidFile string) { v.killIn(v.KVDir(), pidFile) }
+
+func (v *Node) KillApplication(name string) {
+	v.killIn(v.ApplicationDir(name), v.Home.ApplicationPIDFile(name))
+}
+
+func (v *Node) ApplicationDir(name string) string {
+	return filepath.Join(filepath.Dir(v.KVDir()), name)
+}
+
+func (v *Node) killIn(dir, pidFile string) {
 	Await(v.T, "a process in "+pidFile, func() bool {
 		pid, err := supervise.ReadPID(pidFile)
 		if err != nil {
@@ -142,6 +153,6 @@ func (v *Node) KillKV(pidFile string) {
 		process := must.Get(os.FindProcess(pid))
 		defer func() { _ = process.Release() }()
 		environment, _ := os.ReadFile(fmt.Sprint("/proc/", pid, "/environ"))
-		return slices.Contains(strings.Split(string(environment), "\x00"), "MEGABLOCK_DATA="+v.KVDir()) && process.Kill() == nil
+		return slices.Contains(strings.Split(string(environment), "\x00"), "MEGABLOCK_DATA="+dir) && process.Kill() == nil
 	})
 }

@@ -74,6 +74,13 @@ func (n *Network) Move(movers []*Node, calls ...string) {
 // Pass has the operators of the genesis's validators pass the next motion. It returns when that is in force on every node, and all are ready.
 func (n *Network) Pass(calls ...string) {
 	n.T.Helper()
+	n.Enact(calls...)
+	AwaitReady(n.Nodes...)
+}
+
+// Enact is [Network.Pass] for a motion that may leave the nodes unready.
+func (n *Network) Enact(calls ...string) {
+	n.T.Helper()
 	n.AwaitCharter(HasEveryOperator)
 	votes, err := n.Client.Votes(Patient(n.T), client.ReadOptions{MinHeight: n.Highest()})
 	Check(n.T, err)
@@ -83,5 +90,4 @@ func (n *Network) Pass(calls ...string) {
 	for _, v := range n.Nodes {
 		v.AwaitHeight(terms.Certificate.Manifest.Height + 1)
 	}
-	AwaitReady(n.Nodes...)
 }

@@ -55,6 +55,9 @@ func build(pkg string, flags ...string) (string, error) {
 	return own, os.Link(shared, own)
 }
 
+// BuildEnvironment is the one that the tests were started in, which has the go command's caches.
+func BuildEnvironment() []string { return environment }
+
 // dependOnSources looks at what the program is built from, embedded files too. The go command
 // caches a test's result until a file that the test has looked at changes.
 func dependOnSources() error {
