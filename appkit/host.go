@@ -30,7 +30,7 @@ const (
 	defaultReads = 10 * time.Minute
 	// defaultMemory holds two million accounts, or the hot ones among any number. See journal/decisions/pages.md.
 	defaultMemory = 384 << 20
-	// maxLogRate is the bytes that each second of that may take on disk. 27,000 writes a second to accounts take a sixth of it.
+	// maxLogRate is the bytes that each second of that may take even on a disk that is short. 27,000 writes a second to accounts take a sixth of it.
 	maxLogRate = 8 << 20
 )
 
@@ -58,7 +58,7 @@ type Options struct {
 	// takes 6 bytes of memory a record. Zero means 384. It changes no result.
 	Memory uint32
 	// Reads is how far back older heights can be read and proved, from the disk, at
-	// the genesis's block interval. Zero means ten minutes. Each second takes at most 8 MiB.
+	// the genesis's block interval. Zero means ten minutes. They take at most 8 MiB a second, or an eighth of the free disk if that is more.
 	Reads time.Duration
 	// Archive keeps every height readable, on disk.
 	//

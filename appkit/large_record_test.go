@@ -55,7 +55,6 @@ func TestASegmentsMemoryFollowsItsRecordsAndNotItsWrites(t *testing.T) {
 
 func TestReadsReachAsFarBackWithLargeRecords(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	bug := knownbug.Expect(t, "proven reads do not reach history.reads back if records are large")
 	app := App{Name: "tally", Run: func(leg *Leg) error {
 		for i := range byte(4) {
 			text := make([]byte, 200_000)
@@ -72,7 +71,7 @@ func TestReadsReachAsFarBackWithLargeRecords(t *testing.T) {
 		response := noError(host.Execute(t.Context(), protocol.ExecuteRequest{Parent: noError(host.Info(t.Context())).Version, Height: height + 1, Items: items}))
 		noError(host.Commit(t.Context(), response.Version, height+1))
 		if _, err := host.Query(t.Context(), protocol.QueryRequest{Height: 1, Key: []byte("any")}); errors.Is(err, protocol.ErrHeightNotKept) {
-			bug.Errorf("reads should reach 20 heights back, and height 1 is gone at %d", height+1)
+			t.Errorf("reads should reach 20 heights back, and height 1 is gone at %d", height+1)
 		}
 		noError(0, host.Close())
 	}

@@ -20,6 +20,8 @@ import (
 const (
 	heightPrefix = 'h'
 	nodePrefix   = 'n'
+	// ownerKey has the store's identity. Earlier releases wrote that only into the state's label.
+	ownerKey = "owner"
 )
 
 // archiveBatchBytes bounds a batch of nodes.
@@ -84,8 +86,16 @@ func (a *archive) newestHeight() (height format.Height, _ error) {
 	return height, it.Close()
 }
 
-// checkUnused fails if the archive has any height but the genesis.
-func (a *archive) checkUnused() error {
+// claim notes whose heights the archive holds. The next write makes that durable.
+func (a *archive) claim(identity format.Hash) error {
+	return a.db.Set([]byte(ownerKey), identity[:], pebble.NoSync)
+}
+
+// checkOwn fails if the archive has any height but the genesis, and may be another store's.
+func (a *archive) checkOwn(identity format.Hash) error {
+	if owner, err := a.get([]byte(ownerKey)); err != nil || bytes.Equal(owner, identity[:]) {
+		return err
+	}
 	newest, err := a.newestHeight()
 	if newest > 0 {
 		return fmt.Errorf("the archive reaches height %d, but %w", newest, errStateLost)

@@ -23,7 +23,7 @@ func (d *disk) extendLog(w *tableWriter, to state, steps []wayBack, obsolete [][
 		return errors.Join(err, w.finish())
 	}
 	segments := append(slices.Clip(d.log.segments), added)
-	pruned := min(outOfReach(segments, d.reach, d.keep), len(segments)-1)
+	pruned := min(outOfReach(segments, d.currentReach(), d.keep), len(segments)-1)
 	for _, s := range segments[:pruned] {
 		w.write(heightKey(segmentPrefix, s.from()), nil)
 	}
@@ -48,6 +48,17 @@ func (d *disk) extendLog(w *tableWriter, to state, steps []wayBack, obsolete [][
 		d.log.set(segments, to)
 	}
 	return err
+}
+
+// roomShare is the part of its disk's free room that a log may take, if that is more than its own bytes.
+const roomShare = 8
+
+func (d *disk) currentReach() Reach {
+	reach := d.reach
+	if usage, err := d.pages.fs.GetDiskUsage(d.scratch); err == nil {
+		reach.Bytes = max(reach.Bytes, int64(usage.AvailBytes/roomShare))
+	}
+	return reach
 }
 
 // addShortcut gives one of the segments a shortcut if that is due, and returns its tables.

@@ -15,13 +15,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
 // Saves link their tables into the state, so only a compaction creates one there. Pebble may pause after a failure.
 func TestAStateHaltsIfItsCompactionKeepsFailing(t *testing.T) {
-	bug := knownbug.Expect(t, "the kit's state retries a failed compaction without end")
 	synctest.Test(t, func(t *testing.T) {
 		const patience = 30 // It succeeds in the end, so that the test cannot hang.
 		var tries atomic.Int64
@@ -46,6 +44,6 @@ func TestAStateHaltsIfItsCompactionKeepsFailing(t *testing.T) {
 		if tries.Load() <= patience {
 			t.Fatalf("the script has failed: there were only %d tries", tries.Load())
 		}
-		bug.Errorf("a compaction has failed %d times, and the state goes on", patience)
+		t.Errorf("a compaction has failed %d times, and the state goes on", patience)
 	})
 }

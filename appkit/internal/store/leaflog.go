@@ -178,7 +178,7 @@ func (l *leafLog) readCell(key []byte, yield func(record)) error {
 	return eachRecord(cell, yield)
 }
 
-// A Reach says how far the log goes back: so many Heights, unless those take more than so many Bytes.
+// A Reach says how far the log goes back: so many Heights, unless those take more than so many Bytes, and the disk is short.
 type Reach struct {
 	Heights int
 	Bytes   int64

@@ -31,15 +31,18 @@ func TestAnArchiveKeepsItsHeightsIfItsStateIsLostOrOld(t *testing.T) {
 	runTo(9)
 
 	must.Do(fs.RemoveAll("store/state"))
+	stranger := options
+	stranger.Identity[0]++
 	for range 2 {
-		s, err := Open(options)
+		s, err := Open(stranger)
 		if err == nil {
 			must.Do(s.Close())
 		}
 		if !errors.Is(err, errStateLost) {
-			t.Errorf("without its state it opens with %v", err)
+			t.Errorf("another store opens the archive with %v", err)
 		}
 	}
+	runTo(1)
 
 	must.Do(fs.RemoveAll("store/state"))
 	must.Get(vfs.Clone(fs, fs, "backup", "store/state"))

@@ -11,7 +11,7 @@ Its log had a line for each try, and no remedy. Nothing was lost.
 
 **Cost.** A passing read error in that work now restarts the application, and a lasting one keeps it down, where it would have served reads until it hung.
 
-**Left as it is.** The kit's state also tries a failed compaction again, and logs each try as an error. Its saves do not wait for compactions, and one that fails ends the application.
+**The kit's state** also tried a failed compaction without end (K106). Ten failures in a row now end the application: `TestAStateHaltsIfItsCompactionKeepsFailing`.
 
 **Tried in vain.** A tester once saw a start hang under injected read errors. After this fix, some 70 starts of an archive with errors injected into its reads and listings each ended, or ran. Whether this was the cause is not known.
 

@@ -14,4 +14,4 @@ If there is no state at all beside an archive that has heights, the application 
 
 **Test.** `TestAnArchiveKeepsItsHeightsIfItsStateIsLostOrOld`.
 
-**Cost.** That application stays down until its operator acts. No format changes.
+**Later** (K83). That left the application down until its operator acted. Each start now writes the store's identity into the archive too, so one that has lost `state/` knows its own archive, and replays from the genesis.
