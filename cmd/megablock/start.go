@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -86,7 +87,9 @@ that it outlives the node. On a machine without a home, pass the flags that 'meg
 func configureFromHome(home config.Home, name string) error {
 	variables, err := node.VariablesBeside(home, name)
 	for variable, value := range variables {
-		err = errors.Join(err, os.Setenv(variable, value))
+		if tuning := slices.Contains([]string{"MEGABLOCK_READS", "MEGABLOCK_MEMORY"}, variable); !tuning || os.Getenv(variable) == "" {
+			err = errors.Join(err, os.Setenv(variable, value))
+		}
 	}
 	return err
 }
