@@ -18,7 +18,6 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/node/config"
@@ -182,7 +181,6 @@ func TestAHaltingNodeSignsNothingAboveItsHaltHeight(t *testing.T) {
 
 // A follower loses its counter's data after all have pruned. Its program cannot import the states beyond its halt height.
 func TestANodeHaltsBesideAnApplicationThatCanNeitherImportNorReplay(t *testing.T) {
-	bug := knownbug.Expect(t, "a node does not halt while an application can neither import nor replay")
 	n := NewNetworkOf(t, []genesis.Application{{Name: "counter"}}, 1, 0)
 	OutliveRetention(n)
 	follower := n.Nodes[1]
@@ -204,8 +202,5 @@ func TestANodeHaltsBesideAnApplicationThatCanNeitherImportNorReplay(t *testing.T
 	follower.Process.Doomed.Store(true)
 	logged := func(text string) bool { return strings.Contains(ReadFile(t, follower.Home.Path("node.log")), text) }
 	Await(t, "the failed import", func() bool { return logged("failed to import a state beyond halt_height") })
-	time.Sleep(3 * time.Second)
-	if !logged("to save the halt height") {
-		bug.Errorf("it says: %s", follower.Status().GetDetail())
-	}
+	Await(t, "the halt to end", func() bool { return logged("counter can neither replay to the halt height") })
 }

@@ -199,7 +199,7 @@ func (f file) copyTo(path string) error {
 	case f.link != "":
 		return os.Symlink(f.link, path)
 	case f.mode.IsDir():
-		return os.Mkdir(path, f.mode.Perm()|0o700)
+		return os.MkdirAll(path, f.mode.Perm()|0o700)
 	}
 	in, err := os.Open(f.path)
 	if err != nil {

@@ -15,22 +15,47 @@ import (
 func TestAnOldApplicationThatLosesItsFilesReturnsByItself(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	bug := knownbug.Expect(t, "an ABCI application that is older than its journal stays down if it loses its files")
 	p, dir := savingEvery(1), shortDir(t)
 	r, _ := startOld(t, p, dir)
 	want, away := r.info(), filepath.Join(shortDir(t), "state")
 	check(t, errors.Join(r.close(), os.Rename(r.stateDir(), away), os.RemoveAll(r.copyDir(r.copies[0]))))
 	p.settings = `{"snapshots": true}`
-	if a, err := Open(t.Context(), p.config(dir)); err != nil {
-		bug.Errorf("it does not start")
-	} else {
-		check(t, a.Close())
+	waiting := p.start(t, dir)
+	if _, err := waiting.Execute(t.Context(), segment(waiting.info().Version, 3)); err == nil || !waiting.info().NeedsSnapshot {
+		t.Errorf("without its files it runs a segment with %v, and says %+v", err, waiting.info())
 	}
 
 	// The files were only out of reach, as on a disk that is mounted late. No cure may cost them their place.
 	check(t, errors.Join(os.RemoveAll(r.stateDir()), os.Rename(away, r.stateDir())))
-	if got := p.start(t, dir).info(); got.Height != want.Height || got.Root != want.Root {
+	if _, err := waiting.Info(t.Context()); err == nil {
+		t.Error("it has not noticed its files")
+	}
+	check(t, waiting.close())
+	if got := p.start(t, dir).info(); got.NeedsSnapshot || got.Height != want.Height || got.Root != want.Root {
 		t.Errorf("with its files it comes back at height %d with %s, not at %d with %s", got.Height, got.Root, want.Height, want.Root)
+	}
+}
+
+func TestAnOldApplicationWithoutSnapshotsReturnsFromItsCopy(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	p, dir := savingEvery(1), shortDir(t)
+	r, height := startOld(t, p, dir)
+	want := r.execute(r.info().Version, height+1, "a=b").Root
+	check(t, errors.Join(r.close(), os.RemoveAll(r.stateDir())))
+	if r = p.start(t, dir); r.execute(r.info().Version, height+1, "a=b").Root != want {
+		t.Error("it runs the next block to another root")
+	}
+}
+
+func TestAStartKeepsABackupThatHasReplacedAnUnfinishedState(t *testing.T) {
+	p, dir, backup := snapshotting(1), shortDir(t), shortDir(t)
+	r := p.start(t, dir)
+	r.advance(2)
+	check(t, errors.Join(r.setAside(), r.close()))
+	check(t, errors.Join(os.WriteFile(filepath.Join(backup, "only"), nil, 0o600), os.RemoveAll(r.stateDir()), os.Rename(backup, r.stateDir())))
+	if p.start(t, dir).wantRead(2, "2"); !exists(r.stateDir() + ".unused.1/only") {
+		t.Error("the backup is gone")
 	}
 }
 

@@ -84,7 +84,10 @@ func (a *Adapter) keepJournal() error {
 
 // retire is [Adapter.discard] for a state whose successor comes from a snapshot.
 func (a *Adapter) retire(state string) error {
-	if !a.isPast() {
+	switch {
+	case !a.isPast() && a.needsSnapshot() && hasFiles(state): // The command may only have missed them.
+		return a.shelve(state)
+	case !a.isPast():
 		return a.discard(state)
 	}
 	dir := a.pastDir()

@@ -100,8 +100,12 @@ func (a *Adapter) resume() error {
 	if err := errors.Join(err, savedErr, rulesErr); err != nil {
 		return a.unusable(err)
 	}
+	if err := a.refill(settled.number); err != nil {
+		return err
+	}
+	upgraded := spans.last().last < a.config.RulesFrom || uint64(rules) < a.config.Rules
 	// New rules cannot run the earlier blocks again, so a replay after an upgrade needs the state as it is now.
-	if (spans.last().last < a.config.RulesFrom || uint64(rules) < a.config.Rules) && !slices.Contains(a.copies, settled.number) {
+	if upgraded && !slices.Contains(a.copies, settled.number) {
 		if err := a.beginCopy(); err != nil {
 			return err
 		}
@@ -112,6 +116,10 @@ func (a *Adapter) resume() error {
 	if err == nil && number < settled.number && !a.savesRarely {
 		a.process.stop()
 		number, start, err = a.comeBack(settled.number)
+	}
+	lost := errors.Is(err, errForgotten) || upgraded && errors.Is(err, errRunsOtherwise)
+	if lost && a.settings.Snapshots && !a.config.Strict && !a.config.Archive { // An archive would lose its past.
+		return errors.Join(a.awaitSnapshot(err), a.begin(spans, settled.root(), settled.number, saved))
 	}
 	if err != nil {
 		return err
@@ -138,6 +146,9 @@ func (a *Adapter) comeBack(last int64) (number, start int64, err error) {
 	}
 	number = info.LastBlockHeight
 	if start, err = a.giveBack(info, last); err != nil {
+		if number < last && errors.Is(err, errNoBlock) {
+			err = fmt.Errorf("%w (%w)", errForgotten, err)
+		}
 		return 0, 0, a.unusable(fmt.Errorf("the application is at block %d in %s, and must get to block %d: %w", number, a.stateDir(), last, err))
 	}
 	a.savesRarely = last-number >= keptBlocks
@@ -155,6 +166,9 @@ func (a *Adapter) tidy() error {
 				return err
 			}
 		}
+	}
+	if err := a.spareStranger(); err != nil {
+		return err
 	}
 	return errors.Join(a.undoNesting(), a.remove(a.unrecordedDir()), a.remove(a.supersededDir()), a.putBack(), a.findCopies())
 }
@@ -210,7 +224,7 @@ func (a *Adapter) runAgain(number, last int64) error {
 			return err
 		}
 		if !bytes.Equal(b.appHash, recorded) {
-			return fmt.Errorf("this program runs block %d to the hash %x, and the one before it ran it to %x", number, b.appHash, recorded)
+			return fmt.Errorf("this program runs block %d to the hash %x, and the one before it ran it to %x: %w", number, b.appHash, recorded, errRunsOtherwise)
 		}
 		if err := a.commit(number); err != nil {
 			return err
@@ -228,7 +242,10 @@ func (a *Adapter) setAside() error {
 	if err := checkMovable(a.stateDir()); err != nil {
 		return err
 	}
-	return a.rename(a.stateDir(), a.previousDir())
+	if err := a.rename(a.stateDir(), a.previousDir()); err != nil {
+		return err
+	}
+	return a.noteBuilding()
 }
 
 // buildAnew sets the state aside, and has build make another. The application starts from the copy of the block
@@ -303,6 +320,7 @@ func (a *Adapter) adopt(height format.Height, record func() (*block, error)) err
 	if err := a.retire(a.unrecordedDir()); err != nil {
 		return err
 	}
+	defer a.unusableFiles.Store(nil)
 	return a.begin(spans{only}, b.root(), b.number, 0)
 }
 

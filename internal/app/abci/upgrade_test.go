@@ -1,6 +1,7 @@
 package abci
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -13,7 +14,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
-	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 // The application saves only when it is stopped. A queued transaction crashes it, at every start, until it is upgraded.
@@ -57,7 +58,7 @@ func TestALateSaverThatKeepsCrashingSavesWhatIsSettled(t *testing.T) {
 
 // The earlier program has not saved its last settled blocks, and is not started again. Nor does it save when it is stopped.
 func TestALateSaverStartsAfterAnUpgradeByHand(t *testing.T) {
-	bug := knownbug.Expect(t, "an ABCI application that saves late stays down after an upgrade by hand")
+	var copies []rig
 	for _, saveEvery := range []uint64{1, 4} {
 		p, dir := snapshotting(saveEvery), shortDir(t)
 		r := p.start(t, dir)
@@ -66,14 +67,19 @@ func TestALateSaverStartsAfterAnUpgradeByHand(t *testing.T) {
 
 		config := p.faultyOn("height=").config(dir)
 		config.Rules = 1
-		a, err := Open(t.Context(), config)
-		if err != nil && saveEvery > 1 {
-			bug.Errorf("%v", err)
-			continue
-		}
-		check(t, err)
-		check(t, a.Close())
+		copies = append(copies, open(t, config))
 	}
+	sound, late := copies[0], copies[1]
+	for height := format.Height(6); height <= 9; height++ {
+		request := segment(sound.info().Version, height, "later=1")
+		request.Rules = 1
+		sound.commit(must.Get(sound.Execute(t.Context(), request)).Version, height)
+	}
+	if !late.info().NeedsSnapshot {
+		t.Error("the late saver asks for no snapshot")
+	}
+	check(t, late.importFrom(sound, bytes.Clone))
+	late.wantValue(9, "later", "1")
 }
 
 // The new release has run the earlier program's last block again, and the next. Neither has settled.

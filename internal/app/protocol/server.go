@@ -98,7 +98,7 @@ func (s server) info(ctx context.Context, _ *pb.InfoRequest) (*pb.InfoResponse, 
 		Bundles: info.Bundles, Proofs: info.Proofs, Snapshots: info.Snapshots, ManyKeys: info.ManyKeys, Leaps: info.Leaps,
 		Version: uint64(info.Version), Height: uint64(info.Height), Root: info.Root[:],
 		DurableHeight: uint64(info.Durable), OldestHeight: uint64(info.Oldest),
-		RulesFrom: uint64(info.RulesFrom), UncheckedChunks: info.UncheckedChunks,
+		RulesFrom: uint64(info.RulesFrom), UncheckedChunks: info.UncheckedChunks, NeedsSnapshot: info.NeedsSnapshot,
 		OldestRules: info.OldestRules, NewestRules: info.NewestRules, Schema: described,
 		StateBytes: info.Usage.Bytes, StateLimitBytes: info.Usage.Limit,
 	}, err

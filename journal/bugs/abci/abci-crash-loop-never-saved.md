@@ -13,6 +13,6 @@ Its files were at block 31, and block 50 was settled. The new release ran those 
 
 **Still open.** One that lacks 4,096 blocks or more is not started twice: it may never save, and each start could then take hours more. Nor does this help if the earlier program never starts again after its crash.
 The handbook's step covers both. For one that does not save even when it is stopped no fix is possible: only the earlier program can compute the settled state, and ABCI cannot make it write that down.
-`TestALateSaverStartsAfterAnUpgradeByHand` has such an application, and is expected to fail.
+But if over a third of the power have saved, such a copy now [takes their snapshot by itself](lost-files-needed-an-operator.md) (K22): `TestALateSaverStartsAfterAnUpgradeByHand`.
 
 **Test.** `TestALateSaverThatKeepsCrashingSavesWhatIsSettled`.

@@ -9,7 +9,7 @@ and the node neither voted nor stopped. Its peers had all of history.
 
 **Fix.** A failed import beyond the halt height does so too, and the application replays up to that height. `status` says so. The next attempt comes a second later, since the backfill yields to imports.
 
-**Still open.** If the peers have pruned as well, the node does not stop by itself, and `status` tells the operator to stop and upgrade it. To stop without the application, the node would have to know that no peer
-will ever supply those heights, and that the import failed for its rules and not by a crash. After a wrong guess the next program could be left with neither a snapshot nor heights that it can run.
+**If the peers have pruned as well** (K21), the node did not stop. It now halts without that application once an import has failed and no peer may have its next height. It exits with 1, and says so.
+The import may have failed by a crash and not for its rules, but the halt changes nothing, so the same release can simply be started again.
 
-**Tests.** `TestAnApplicationThatFailsToImportBeyondTheHaltHeightReplays`. `TestANodeHaltsBesideAnApplicationThatCanNeitherImportNorReplay` is expected to fail.
+**Tests.** `TestAnApplicationThatFailsToImportBeyondTheHaltHeightReplays`, `TestANodeHaltsBesideAnApplicationThatCanNeitherImportNorReplay`.

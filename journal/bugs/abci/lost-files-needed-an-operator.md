@@ -1,6 +1,6 @@
-# An ABCI application that loses its files stays down
+# An ABCI application that lost its files stayed down
 
-**How it shows.** Past 4,096 blocks, an application whose `state/` is gone does not start until its operator acts.
+**How it showed.** Past 4,096 blocks, an application whose `state/` was gone did not start until its operator acted.
 
 **Found by.** An earlier model-run test or reading. It was on the list of known bugs at 5083a1bd (K83).
 
@@ -15,4 +15,17 @@ A model-run test of that fix, with real processes, broke it in three ways:
 
 The last is worse than the bug. An empty directory does not show that the files are lost, so a cure must leave the journal and `state/` alone until another state is whole.
 
-**Test.** `TestAnOldApplicationThatLosesItsFilesReturnsByItself` is expected to fail. It also demands that files which turn up again still fit.
+**Fix.** The journal is never set aside.
+
+- If `state/` has no files, the newest copy of a settled block takes its place, and the journal leads on from there as after any start.
+- Otherwise, with `snapshots`, the adapter stops the application and reports `needs_snapshot` at its settled height. The node imports a later state in the usual way, which changes nothing until that is whole. The old files are then kept as `state.unused.N`.
+- If files turn up meanwhile, the adapter starts again and tries them.
+- The journal notes the inode of the directory that is being built. A start that finds another one there keeps it, where it used to delete a backup that the operator had moved in.
+
+An archive does neither of the first two, since its files may be all that has its past.
+
+**Cost.** One field in `Info`. Directories that the operator must delete.
+
+**Still open.** With neither a copy nor a snapshot that over a third confirm, nothing has the state.
+
+**Tests.** `TestAnOldApplicationThatLosesItsFilesReturnsByItself`, `TestAnOldApplicationWithoutSnapshotsReturnsFromItsCopy`, `TestAStartKeepsABackupThatHasReplacedAnUnfinishedState`, `TestAnABCIApplicationThatItsJournalCannotBringBackTakesASnapshot`.

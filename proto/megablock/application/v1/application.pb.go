@@ -100,7 +100,10 @@ type InfoResponse struct {
 	// Query takes keys. Otherwise the node asks for one key after another.
 	ManyKeys bool `protobuf:"varint,18,opt,name=many_keys,json=manyKeys,proto3" json:"many_keys,omitempty"`
 	// It has Writes and Apply, and its root covers all its state.
-	Leaps         bool `protobuf:"varint,19,opt,name=leaps,proto3" json:"leaps,omitempty"`
+	Leaps bool `protobuf:"varint,19,opt,name=leaps,proto3" json:"leaps,omitempty"`
+	// It has lost the committed state, and knows only its height and root. The node
+	// asks it for nothing but an Import of a later height.
+	NeedsSnapshot bool `protobuf:"varint,20,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +267,13 @@ func (x *InfoResponse) GetManyKeys() bool {
 func (x *InfoResponse) GetLeaps() bool {
 	if x != nil {
 		return x.Leaps
+	}
+	return false
+}
+
+func (x *InfoResponse) GetNeedsSnapshot() bool {
+	if x != nil {
+		return x.NeedsSnapshot
 	}
 	return false
 }
@@ -2047,7 +2057,7 @@ var File_megablock_application_v1_application_proto protoreflect.FileDescriptor
 const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\n" +
 	"*megablock/application/v1/application.proto\x12\x18megablock.application.v1\"\r\n" +
-	"\vInfoRequest\"\xc6\x04\n" +
+	"\vInfoRequest\"\xed\x04\n" +
 	"\fInfoResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x18\n" +
@@ -2070,7 +2080,8 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\fnewest_rules\x18\x10 \x01(\x04R\vnewestRules\x12\x16\n" +
 	"\x06schema\x18\x11 \x01(\fR\x06schema\x12\x1b\n" +
 	"\tmany_keys\x18\x12 \x01(\bR\bmanyKeys\x12\x14\n" +
-	"\x05leaps\x18\x13 \x01(\bR\x05leaps\"'\n" +
+	"\x05leaps\x18\x13 \x01(\bR\x05leaps\x12%\n" +
+	"\x0eneeds_snapshot\x18\x14 \x01(\bR\rneedsSnapshot\"'\n" +
 	"\x0fDescribeRequest\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\x04R\x05rules\"*\n" +
 	"\x10DescribeResponse\x12\x16\n" +
