@@ -133,6 +133,9 @@ func Open(app App, options Options) (*Host, error) {
 		if h.schema, err = described.Encode(); err != nil {
 			return nil, fmt.Errorf("application %s: %w", app.Name, err)
 		}
+		if described.HasAgenda() && app.KitRules == 0 {
+			h.log.Warn("a large task, or a price on room, can stop this program's due work: have its author set App.KitRules")
+		}
 	}
 	fs, dir := vfs.Default, options.Dir
 	if dir == "" {

@@ -43,6 +43,9 @@ func Main(app App) {
 // costs does not grow with that. See journal/decisions/roofline.md.
 const gcPercent = 200
 
+// Below thriftyMiB of [Options.Memory], that headroom would be much of all that the application may take.
+const thriftyMiB, thriftyGCPercent = 128, 50
+
 // Run is [Serve] with options from command-line arguments, and a log on standard
 // error. A flag that is not given comes from the environment, which is how a
 // node configures the applications that it starts; --help lists both. The process
@@ -53,7 +56,9 @@ func Run(ctx context.Context, app App, args []string) error {
 		return err
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		if debug.SetGCPercent(gcPercent); options.Memory != 0 && options.Memory < thriftyMiB {
+			debug.SetGCPercent(thriftyGCPercent)
+		}
 	}
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // The log's reader may end first.
 	// The reader may also stall.

@@ -12,5 +12,13 @@
 
 **Test.** `TestTheCacheOfPagesFollowsTheMemoryThatAStateMayTake` checks only the size of the cache, and not the process's memory.
 
-**Still open.** The cache was only a part of the cause. The same case now takes 222 MiB in one run, where 96 are allowed. The rest was not profiled. What waits to be committed or saved does not follow the setting either.
-`TestAnApplicationStaysWithinThreeTimesASmallSettingOfMemory` is expected to fail.
+**The rest of the cause.** The same case still took 222 MiB, where 96 are allowed. Three more things ignored the setting.
+
+| Change | The same case, one run each |
+|---|---|
+| The last 64 heights stay in memory only while their changes take a quarter of the setting, and a save starts at a sixth of it and not at 64 MiB | 116 MiB; the two were not measured apart |
+| And below 128 MiB, the collector's headroom is 50% and not 200% | 94 MiB |
+
+The log answers for the heights that memory has let go, which is slower: `TestPastHeightsLeaveTheMemoryToTheLogWhenItIsShort`.
+
+**Still open.** One height's writes must fit in memory, whatever the setting. So with 1 MiB, `TestAnApplicationStaysWithinThreeTimesASmallSettingOfMemory` is expected to fail.
