@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
 	"strings"
@@ -110,10 +111,14 @@ func (p *process) connect(life context.Context, dial dialer, useGRPC bool) error
 			*client, p.connections = newClient(life, s), append(p.connections, s)
 			continue
 		}
+		most := maxReplyBytes
+		if client == &p.consensus { // Events are dropped only once gRPC has the whole reply, so this takes all that a server can send.
+			most = math.MaxInt32
+		}
 		conn, err := grpc.NewClient("passthrough:///abci",
 			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx) }),
 			grpc.WithTransportCredentials(insecure.NewCredentials()),
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes), grpc.ForceCodec(replyCodec{})),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(most), grpc.ForceCodec(replyCodec{})),
 			grpc.WithDisableRetry())
 		if err != nil {
 			return err

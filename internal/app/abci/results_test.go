@@ -82,3 +82,24 @@ func TestAnApplicationGetsPastATransactionThatCrashesIt(t *testing.T) {
 		bug.Errorf("at its third start: %v", err)
 	}
 }
+
+// A wordy application says more of each block than a reply of any other kind may have.
+type wordy struct{ types.Application }
+
+func (w wordy) FinalizeBlock(ctx context.Context, request *types.RequestFinalizeBlock) (*types.ResponseFinalizeBlock, error) {
+	response, err := w.Application.FinalizeBlock(ctx, request)
+	if len(request.Txs) > 0 {
+		response.Events = slices.Repeat([]types.Event{{Type: strings.Repeat("x", 1<<20)}}, maxReplyBytes>>20)
+	}
+	return response, err
+}
+
+func TestEventsCannotMakeAReplyTooLargeForGRPC(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	p := snapshotting(1).wrapped(func(app types.Application) types.Application { return wordy{app} })
+	p.grpc = true
+	r := p.start(t, shortDir(t))
+	r.advance(1)
+	r.wantRead(1, "1")
+}

@@ -6,8 +6,8 @@
 
 **Cause.** It decoded the whole reply, although it uses no event.
 
-**Fix.** Events and long logs are dropped as the reply is read. No result changes. gRPC delivers a reply whole, so there its bytes still count.
+**Fix.** Events and long logs are dropped as the reply is read. No result changes. gRPC delivers a reply whole, so there the adapter takes the 2 GiB that a server can send, and needs that memory for a moment.
 
 **Still open.** A transaction that crashes the application keeps it down, since a crash must not decide a result: `TestAnApplicationGetsPastATransactionThatCrashesIt` is expected to fail.
 
-**Tests.** `TestEventsCannotMakeTheResultsOfABlockTooLarge`.
+**Tests.** `TestEventsCannotMakeTheResultsOfABlockTooLarge`, `TestEventsCannotMakeAReplyTooLargeForGRPC`.
