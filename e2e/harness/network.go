@@ -41,6 +41,7 @@ type Network struct {
 	Genesis *genesis.Genesis
 	Nodes   []*Node
 	Client  *client.Client // of all validators
+	Token   string         // what [Network.Connect] shows the nodes that it is given, if anything
 }
 
 type Node struct {
@@ -130,7 +131,7 @@ func StartNetwork(t *testing.T, powers ...int64) *Network {
 func (n *Network) Connect(nodes ...*Node) *client.Client {
 	options := client.Config{Genesis: n.Genesis, Dir: n.T.TempDir(), Retry: client.Retry{After: time.Second, Tries: int(Patience / time.Second)}}
 	for _, v := range nodes {
-		options.Endpoints = append(options.Endpoints, client.Endpoint{URL: "http://" + v.API})
+		options.Endpoints = append(options.Endpoints, client.Endpoint{URL: "http://" + v.API, Token: n.Token})
 	}
 	c, err := client.New(options)
 	Check(n.T, err)
