@@ -102,12 +102,14 @@ func (f file) resolve(trees []file) (link, elsewhere string, err error) {
 }
 
 // syncFiles makes a directory's content survive a power loss. Nothing may be changing it,
-// since a file whose sync fails is written again.
-func syncFiles(dir string) error {
+// since a file that has changed is written again.
+func syncFiles(dir string) error { return syncEach(dir, durable.SyncPath) }
+
+func syncEach(dir string, sync func(path string) error) error {
 	files, err := listFiles(dir)
 	for _, f := range files {
 		if f.link == "" {
-			err = errors.Join(err, durable.SyncPath(f.path))
+			err = errors.Join(err, sync(f.path))
 		}
 	}
 	return err
@@ -191,7 +193,7 @@ func copyFiles(from, to string) error {
 			return err
 		}
 	}
-	return syncFiles(to)
+	return syncEach(to, durable.SyncOwn)
 }
 
 func (f file) copyTo(path string) error {

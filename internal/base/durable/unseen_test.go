@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/megablock/internal/base/disktest"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -44,7 +43,9 @@ func TestWithoutRoomForANoteOnlyAFileWhoseSyncWasCutOffIsWrittenAgain(t *testing
 
 // The kernel reports a failed write once, and takes the file for written from then on.
 func TestAMovedFileIsSavedAlthoughAnotherProgramHasMetItsFailedSync(t *testing.T) {
-	bug := knownbug.Expect(t, "a moved file passes for saved if another program has taken the report of its failed write")
+	if runtime.GOOS != "linux" {
+		t.Skip("only there can a file be adopted")
+	}
 	inner, content := failingCopy()
 	disk := withAttributes{inner, attributeKeeper(t)}
 	file := must.Get(disk.Open("/table"))
@@ -53,6 +54,6 @@ func TestAMovedFileIsSavedAlthoughAnotherProgramHasMetItsFailedSync(t *testing.T
 		t.Fatal("the other program's sync succeeds")
 	}
 	if syncPath(disk, "/table") == nil && !bytes.Equal(disktest.Read(inner.PowerLoss(), "/table"), content) {
-		bug.Errorf("its sync succeeds, and the file is not on the disk")
+		t.Errorf("its sync succeeds, and the file is not on the disk")
 	}
 }

@@ -1,0 +1,44 @@
+package durable
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/internal/base/must"
+)
+
+// A file's time shows whether it was written.
+func TestOnlyFilesThatCameFromElsewhereAreWrittenAgain(t *testing.T) {
+	t.Parallel()
+	attributeKeeper(t)
+	dir, content := t.TempDir(), bytes.Repeat([]byte("moved"), 20_000)
+	past, future := time.Now().Add(-time.Hour).Truncate(time.Second), time.Now().Add(time.Hour).Truncate(time.Second)
+	written := func(name string, at time.Time, inUse bool) bool {
+		file := must.Get(os.Create(filepath.Join(dir, name)))
+		defer file.Close()
+		if must.Get(file.Write(content)); !inUse {
+			must.Do(file.Close())
+		}
+		must.Do(os.Chtimes(file.Name(), at, at))
+		must.Do(SyncTree(dir))
+		if !bytes.Equal(must.Get(os.ReadFile(file.Name())), content) {
+			t.Errorf("%s has changed", name)
+		}
+		return !must.Get(os.Stat(file.Name())).ModTime().Equal(at)
+	}
+	if !written("copied", future, false) {
+		t.Error("a file in a new directory is taken on trust")
+	}
+	if written("own", future, false) {
+		t.Error("the owner's own file is written again")
+	}
+	if written("open", past, true) {
+		t.Error("a file is written under its writer")
+	}
+	if identify(must.Get(openIfDir(dir))).Born != 0 && !written("moved", past, false) {
+		t.Error("a file that was moved in is taken on trust")
+	}
+}
