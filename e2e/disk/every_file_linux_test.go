@@ -77,7 +77,7 @@ func partOf(path string) string {
 }
 
 // variable matches what differs between the names of files of one sort.
-var variable = regexp.MustCompile(`[0-9a-f]{16,}|\d+|ledger|exchange`)
+var variable = regexp.MustCompile(`[0-9a-f]{8,}|\d+|ledger|exchange`)
 
 // drawMishap returns one that no file of its sort has had yet.
 func drawMishap(dice *rand.Rand, part string, older, sound files, tried map[string]bool) (disktest.Damage, bool) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -9,6 +10,8 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/history/heights"
+	"tidewater.example/megablock/internal/rules/order"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -45,6 +48,23 @@ func asOf(f history.Fate) format.Height {
 	return f.AsOf
 }
 
+// lookUp calls no transaction pruned while the backfill seeks a height that may have ordered or settled it.
+func (s *Server) lookUp(id format.ID, sought func() heights.Set) (history.Fate, error) {
+	f, err := s.history.Lookup(id)
+	if f.State != history.Pruned {
+		return f, err
+	}
+	first := order.WindowStart(id.Expiry(), s.genesis.Window)
+	telling := heights.Above(first-1, id.Expiry())
+	if s.history.Keeps(id.Expiry()) {
+		telling = heights.From(first)
+	}
+	if len(sought().Within(telling)) > 0 {
+		return f, errFetchingPast
+	}
+	return s.history.Lookup(id) // The backfill may have brought it meanwhile.
+}
+
 // lookUpInTurn returns the fate of a submission. The turn covers its description,
 // since a proof from an old sub-block has that hashed first.
 func (s *Server) lookUpInTurn(ctx context.Context, id format.ID, prove bool) (history.Fate, *apiv1.Fate, error) {
@@ -53,7 +73,7 @@ func (s *Server) lookUpInTurn(ctx context.Context, id format.ID, prove bool) (hi
 		return history.Fate{}, nil, err
 	}
 	defer done()
-	f, err := s.history.Lookup(id)
+	f, err := s.lookUp(id, s.config.Catchup.Sought)
 	return f, s.describeFate(id, f, prove), err
 }
 
@@ -127,7 +147,7 @@ func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1
 	if err := callOf(ctx).growReply(len(request.Msg.GetIds()) * fateBytes); err != nil {
 		return nil, err
 	}
-	stale := s.current()
+	stale, sought := s.current(), sync.OnceValue(s.config.Catchup.Sought)
 	// Nor is anything called pending as of an earlier height, while an application trails.
 	least = max(least, s.height())
 	for _, text := range request.Msg.GetIds() {
@@ -137,7 +157,7 @@ func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1
 		}
 		var f history.Fate
 		err := s.awaitHistory(ctx, least, deadline, polling, func() (err error) {
-			if f, err = s.history.Lookup(id); err != nil {
+			if f, err = s.lookUp(id, sought); err != nil {
 				return err
 			}
 			// A receipt is true at every later height. Anything else may be stale.

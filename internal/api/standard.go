@@ -63,7 +63,7 @@ func (s readiness) Check(_ context.Context, request *grpchealth.CheckRequest) (*
 		}
 		named = func(name string) bool { return name == service }
 	}
-	if s.statusFor(named).GetReady() {
+	if passes(s.statusFor(named), named) {
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
 	}
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil

@@ -19,6 +19,9 @@ const scrubStep = 256
 // unscrubbed returns the height up to which the logs may have lost data that no read has missed yet.
 func (s *Store) unscrubbed() format.Height { return format.Height(s.scrubTop.Load()) }
 
+// Unscrubbed returns the heights that are held, and may yet turn out to be [Store.Damaged].
+func (s *Store) Unscrubbed() heights.Set { return heights.Above(s.First()-1, s.unscrubbed()) }
+
 func (s *Store) setUnscrubbed(top format.Height) error {
 	s.scrubTop.Store(uint64(top))
 	return s.db.commit(func(b *pebble.Batch) { set(b, scrubKey, codec.AppendUint(nil, top)) })

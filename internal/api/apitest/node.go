@@ -345,6 +345,7 @@ func (s source) Sought() heights.Set { return s.health.Load().Sought }
 
 func (s source) Status() catchup.Status {
 	status := catchup.Status{Phase: catchup.Live, Height: s.chain.Height(), Newest: s.chain.Height() + s.health.Load().Lag}
+	status.Backfill = s.Sought().Count()
 	if s.health.Load().Lag > 0 {
 		status.Phase = catchup.Replaying
 	}

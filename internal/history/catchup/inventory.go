@@ -65,6 +65,9 @@ func (s *server) have(ctx context.Context, from mesh.Peer, q request) (reply pag
 	if q.pleas.hold > 0 {
 		s.history.Hold(int(from), q.pleas.hold-1)
 	}
+	if int(from) < s.validators {
+		s.asked.Store(true)
+	}
 	rate := s.past
 	if q.pleas.claim > 0 { // An archive's replay must not hold up its claim.
 		rate = s.fresh

@@ -37,6 +37,8 @@ type Status struct {
 	// It is never zero while a peer in reach lists more, or has yet to say, however long that peer fails.
 	// Nor is it on a validator while a peer that may have more is out of reach.
 	Backfill format.Height
+	// Needed counts this node's heights that another validator has yet to fetch, and that too few others have.
+	Needed format.Height
 	// Unclaimed says that the node is an archive for which no honest validator is yet known to keep
 	// heights. It must not be called ready, since an outage could still leave it a gap.
 	Unclaimed bool
@@ -51,7 +53,9 @@ func (s *Source) Status() Status {
 	status := s.progress.status(time.Now(), height, s.Newest())
 	var obstacle string
 	status.Backfill, obstacle = s.backfill.left()
-	details := []string{status.Detail, obstacle}
+	scarce, dependants := s.neededBy()
+	status.Needed = scarce.Count()
+	details := []string{status.Detail, obstacle, dependants}
 	if status.Unclaimed = s.backfill.unclaimed.Load(); status.Unclaimed {
 		details = append(details, "too few validators have saved this archive's claim to the heights that it lacks")
 	}

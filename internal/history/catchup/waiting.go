@@ -56,10 +56,10 @@ func (b *backfill) open(w plan.Wants) (open plan.Wants, failing []mesh.Peer) {
 	return open, failing
 }
 
-// outOfReach returns the wanted blocks that an absent validator or archive may have, and those peers.
+// outOfReach returns the wanted heights that an absent validator or archive may have, and those peers.
 // A follower has none, since a validator need not admit it.
 func (b *backfill) outOfReach(w plan.Wants) (blocks heights.Set, absent []mesh.Peer) {
-	if b.isFollower || len(w.Sets[plan.Blocks]) == 0 {
+	if b.isFollower || w.Empty() {
 		return nil, nil
 	}
 	b.mu.Lock()
@@ -69,8 +69,8 @@ func (b *backfill) outOfReach(w plan.Wants) (blocks heights.Set, absent []mesh.P
 		if b.peers.network.Up(peer) || b.writtenOff(peer) || follower >= 0 && !b.history.MayBeArchive(follower) {
 			continue
 		}
-		if its, _ := b.planner.Open(w, peer); len(its.Sets[plan.Blocks]) > 0 {
-			blocks, absent = blocks.Plus(its.Sets[plan.Blocks]), append(absent, peer)
+		if its, _ := b.planner.Open(w, peer); !its.Empty() {
+			blocks, absent = blocks.Plus(its.All()), append(absent, peer)
 		}
 	}
 	return blocks, absent
@@ -88,7 +88,7 @@ func (b *backfill) left() (left format.Height, obstacle string) {
 		left += set.Count()
 	}
 	distant, absent := b.outOfReach(w)
-	left += distant.Minus(open.Sets[plan.Blocks]).Count()
+	left += distant.Minus(open.All()).Count()
 	switch blocks := len(open.Sets[plan.Blocks]) > 0; {
 	case all.NoSpace && blocks && slices.Equal(all.Blocks, all.Claimed):
 		obstacle = "the disk has no room for the older history that awaits an archive, so empty no other disk: run the archive, or enlarge the disk"

@@ -57,6 +57,9 @@ func (w Wants) Empty() bool {
 	return !slices.ContainsFunc(w.Sets[:], func(s heights.Set) bool { return len(s) > 0 })
 }
 
+// All returns the heights of every class.
+func (w Wants) All() heights.Set { return heights.Of(slices.Concat(w.Sets[:]...)...) }
+
 // A Job is a range of wanted heights, and the peers that list its top.
 type Job struct {
 	Class Class
