@@ -3,7 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -20,12 +22,15 @@ const (
 	OfAThird
 )
 
-// agree asks endpoints until over a third of the power gives one answer. If the endpoints hold so little that a
-// faulty third could prevent that, it settles for those that answer within 3 seconds of the first, unless they differ.
-func agree[T comparable](ctx context.Context, c *Client, o ReadOptions, do call[T]) (answer T, _ Agreement, _ error) {
+var errDiffer = fmt.Errorf("%w: the answers differ", ErrGaveUp)
+
+// agree asks endpoints until over a third of the power gives answers of one gist, and returns those. If the endpoints hold so little
+// that a faulty third could prevent that, it settles for those that answer within 3 seconds of the first, unless they differ.
+func agree[T any, G comparable](ctx context.Context, c *Client, o ReadOptions, do call[T], gistOf func(T) G) ([]T, Agreement, error) {
 	asking, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	owed, heard := c.isOwedAThird(), map[T]*testimony{}
+	var gist G
+	owed, heard, answers := c.isOwedAThird(), map[G]*testimony{}, map[G][]T{}
 	err := gather(asking, c, o, do, func(r reply[T]) bool {
 		if r.err != nil {
 			return false
@@ -33,19 +38,63 @@ func agree[T comparable](ctx context.Context, c *Client, o ReadOptions, do call[
 		if len(heard) == 0 && !owed {
 			time.AfterFunc(defaultAfter, giveUp)
 		}
-		if answer = r.result; heard[answer] == nil {
-			heard[answer] = new(testimony)
+		if gist = gistOf(r.result); heard[gist] == nil {
+			heard[gist] = new(testimony)
 		}
-		heard[answer].add(c.router, r.endpoint)
-		return heard[answer].convincing(c.router)
+		heard[gist].add(c.router, r.endpoint)
+		answers[gist] = append(answers[gist], r.result)
+		return heard[gist].convincing(c.router)
 	})
 	switch {
-	case len(heard) > 0 && heard[answer].convincing(c.router):
-		return answer, OfAThird, nil
+	case len(heard) > 0 && heard[gist].convincing(c.router):
+		return answers[gist], OfAThird, nil
 	case len(heard) == 1 && !owed && ctx.Err() == nil:
-		return answer, OfEndpoints, nil
+		return answers[gist], OfEndpoints, nil
+	case len(heard) > 1 && ctx.Err() == nil:
+		err = errDiffer
 	}
-	return answer, 0, fmt.Errorf("too few validators give the same answer: %w", cmp.Or(err, ErrGaveUp))
+	return nil, 0, fmt.Errorf("too few validators give the same answer: %w", cmp.Or(err, ErrGaveUp))
+}
+
+// vouch asks further endpoints until those whose results back a source's, or none's, hold over a third of the power. It settles for less
+// once it has heard all that it can reach, since some may have pruned what only an archive keeps. Without [Client.isOwedAThird] it waits 3 seconds.
+func vouch[T any](ctx context.Context, c *Client, o ReadOptions, source int, do call[T], backs func(T) bool) (_ Agreement, err error) {
+	var heard, backing testimony
+	if source != none {
+		heard.add(c.router, source)
+		backing.add(c.router, source)
+	}
+	asking, owed := ctx, c.isOwedAThird()
+	if !owed {
+		var cancel context.CancelFunc
+		asking, cancel = context.WithTimeout(ctx, defaultAfter)
+		defer cancel()
+	}
+	mayEnd := func() bool { return !owed || heard.convincing(c.router) }
+	enough := func() bool {
+		unheard := func(endpoint int) bool { return !heard.includes(endpoint) }
+		return backing.convincing(c.router) || mayEnd() && len(c.router.reachable(time.Now(), unheard)) == 0
+	}
+	if !enough() {
+		err = gather(asking, c, ReadOptions{Route: Route{Retry: o.Route.Retry}}, func(ctx context.Context, l *link) (result T, _ error) {
+			if l.index == source {
+				return result, nil
+			}
+			return do(ctx, l)
+		}, func(r reply[T]) bool {
+			if heard.add(c.router, r.endpoint); r.endpoint != source && r.err == nil && backs(r.result) {
+				backing.add(c.router, r.endpoint)
+			}
+			return enough()
+		})
+	}
+	switch {
+	case backing.convincing(c.router):
+		return OfAThird, nil
+	case mayEnd() && ctx.Err() == nil:
+		return OfEndpoints, nil
+	}
+	return 0, fmt.Errorf("too few validators confirm the answer: %w", cmp.Or(err, ErrGaveUp))
 }
 
 // isOwedAThird reports whether over a third of the power is sure to answer, since less than a third is faulty.
@@ -57,17 +106,27 @@ func (c *Client) isOwedAThird() bool {
 	return all.power > c.router.total()*2/3
 }
 
-// agreeOnRow is [agree] for something that follows from an account's row. Honest nodes may differ in the rest, such as its quota.
-func agreeOnRow[T comparable](ctx context.Context, c *Client, account format.Address, o ReadOptions, of func(format.Row) T) (T, Agreement, error) {
+// agreeOnRow is [agree] for something that follows from an account's row, and returns the newest of the answers. Honest nodes
+// differ on a busy account if they answer at different heights, so it then asks again from the highest.
+func agreeOnRow[G comparable](ctx context.Context, c *Client, account format.Address, o ReadOptions, gistOf func(format.Row) G) (rowAnswer, Agreement, error) {
 	o.Height = 0
-	row := c.askRow(account, o)
-	return agree(ctx, c, o, func(ctx context.Context, l *link) (T, error) {
-		a, err := row(ctx, l)
-		return of(*cmp.Or(a.row, &format.Row{Lock: account})), err
-	})
+	for tries := 1; ; tries++ {
+		floor := c.Height()
+		answers, agreement, err := agree(ctx, c, o, c.askRow(account, o), func(a rowAnswer) G { return gistOf(a.of(account)) })
+		if err == nil {
+			return slices.MaxFunc(answers, func(a, b rowAnswer) int { return cmp.Compare(a.height, b.height) }), agreement, nil
+		}
+		if !errors.Is(err, errDiffer) || c.Height() == floor || tries >= o.Route.Retry.or(c.retry).Tries {
+			return rowAnswer{}, 0, err
+		}
+	}
 }
 
 // Lock returns what acts for an account: a key, or the hash of a policy. It ignores [ReadOptions.Height].
 func (c *Client) Lock(ctx context.Context, account format.Address, o ReadOptions) (format.Address, Agreement, error) {
-	return agreeOnRow(ctx, c, account, o, func(row format.Row) format.Address { return row.Lock })
+	a, agreement, err := agreeOnRow(ctx, c, account, o, func(row format.Row) format.Address { return row.Lock })
+	if err != nil {
+		return format.Address{}, 0, err
+	}
+	return a.of(account).Lock, agreement, nil
 }

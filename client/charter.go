@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -56,6 +57,9 @@ type Terms struct {
 // Terms returns the newest terms. It ignores [ReadOptions.Height].
 func (c *Client) Terms(ctx context.Context, o ReadOptions) (*Terms, error) {
 	o.Height = 0
+	if err := c.orient(ctx, o); err != nil {
+		return nil, err
+	}
 	r := c.newReading(o)
 	return ask(ctx, c, o, func(ctx context.Context, l *link) (*Terms, error) {
 		for supplied := false; ; {
@@ -123,17 +127,24 @@ func (r reading) terms(reply *apiv1.GetLinksResponse) (*Terms, error) {
 	return terms, nil
 }
 
-// Row returns an account's row, or nil if it has none, and the height after which that was so. It is
-// one node's word. It ignores [ReadOptions.Height].
+// Row returns an account's row, or nil if it has none, and the height after which that was so. It has no proof, so
+// it takes an [Agreement]. It ignores [ReadOptions.Height].
 func (c *Client) Row(ctx context.Context, account format.Address, o ReadOptions) (*format.Row, format.Height, error) {
-	o.Height = 0
-	a, err := ask(ctx, c, o, c.askRow(account, o))
+	a, _, err := agreeOnRow(ctx, c, account, o, func(row format.Row) string {
+		row.AsOf = 0
+		return string(row.Append(nil))
+	})
 	return a.row, a.height, err
 }
 
 type rowAnswer struct {
 	row    *format.Row
 	height format.Height
+}
+
+// of returns the row, or what stands for it if the account has none.
+func (a rowAnswer) of(account format.Address) format.Row {
+	return *cmp.Or(a.row, &format.Row{Lock: account})
 }
 
 func (c *Client) askRow(account format.Address, o ReadOptions) call[rowAnswer] {
@@ -172,6 +183,9 @@ type Votes struct {
 // Votes returns the votes that stand, by one node's word. It ignores [ReadOptions.Height].
 func (c *Client) Votes(ctx context.Context, o ReadOptions) (*Votes, error) {
 	o.Height = 0
+	if err := c.orient(ctx, o); err != nil {
+		return nil, err
+	}
 	r := c.newReading(o)
 	return ask(ctx, c, o, func(ctx context.Context, l *link) (*Votes, error) {
 		response, err := l.service.GetVotes(ctx, connect.NewRequest(&apiv1.GetVotesRequest{MinHeight: uint64(r.least)}))

@@ -1,24 +1,41 @@
 package client
 
-// Past validators can certify anything at their own heights. A receipt is tied to its time by the ID
-// that the client asks for, but in a history the node chooses both the height and the transaction.
+// Past validators can certify anything at their own heights, so what only they have signed is held against what other nodes show.
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/api/apicodec"
+	certificates "tidewater.example/megablock/internal/consensus/certificate"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
-// checkDated demands the signatures of each entry that only past validators certify. The fate of a
-// reference also needs today's validators, unless those have pruned the height.
+// checkUpheld fails for a certificate of past validators that another node contradicts, or if too few can be asked.
+func (c *Client) checkUpheld(certificate *Certificate) error {
+	if len(c.links()) == 1 {
+		return nil
+	}
+	switch height := certificate.Manifest.Height; c.weigh(c.life, certificate, false) {
+	case contradicted:
+		return unverifiable("past validators have certified two megablocks at height %d, and too few of today's show this one", height)
+	case unheard:
+		return fmt.Errorf("only past validators certify height %d, and too few of today's answer", height)
+	}
+	return nil
+}
+
+// checkDated demands the signatures of each entry that only past validators certify, since in a history the node chooses both the
+// height and the transaction. The fate of a reference also needs today's validators, unless its holder has tied it to its time.
 func (c *Client) checkDated(ctx context.Context, subject format.Subject, entries []Entry) error {
 	for _, e := range entries {
 		if !c.verifier.isDated(e.Certificate) {
@@ -27,13 +44,7 @@ func (c *Client) checkDated(ctx context.Context, subject format.Subject, entries
 		if e.Tx.Genesis() != c.genesisHash || !e.Tx.Verify() {
 			return unverifiable("transaction %s has a wrong signature, or is of another network", e.ID)
 		}
-		if subject.Reference == 0 {
-			continue
-		}
-		needed := !holderSignedExpiry(e.Tx)
-		if upheld, known := c.upheld(ctx, e.Certificate.Manifest, needed); known && !upheld {
-			return unverifiable("past validators certify transaction %s at height %d, for which today's have another root", e.ID, e.Height)
-		} else if needed && !upheld {
+		if subject.Reference != 0 && !holderSignedExpiry(e.Tx) && c.weigh(ctx, e.Certificate, true) != upheld {
 			return fmt.Errorf("only past validators certify the reference's use at height %d, which too few of today's show: "+
 				"ask for the receipt of the ID that you sent", e.Height)
 		}
@@ -47,60 +58,113 @@ func holderSignedExpiry(tx *format.Tx) bool {
 	return len(s.Parties) == 0 || !s.HasTimes() && s.Parties[0].Policy.Lock() == s.Parties[0].Account
 }
 
-// upheld reports whether over a third of the power has a manifest's root, or another. That is not known if too few have any.
-// It asks the validators among the endpoints, or all of them.
-func (c *Client) upheld(ctx context.Context, m *format.Manifest, askAll bool) (upheld, known bool) {
-	ctx, cancel := context.WithCancel(ctx)
+// A standing is what today's nodes say of a certificate.
+type standing int
+
+const (
+	unheard      standing = iota // too few answer
+	unshown                      // too few keep its height
+	contradicted                 // one shows another, and too few this one
+	upheld                       // over a third of the power shows it
+)
+
+// A witness is a node that is asked for a certificate.
+type witness struct {
+	service apiv1connect.NodeServiceClient
+	link    *link // nil unless it is an endpoint
+	power   int64
+	awaited bool // false if it has failed lately
+}
+
+// weigh asks the endpoints for their certificate of the same height, and if told to all other validators too.
+func (c *Client) weigh(ctx context.Context, certificate *Certificate, askAll bool) standing {
+	ctx, cancel := context.WithTimeout(ctx, max(c.retry.timeout(), defaultAfter))
 	defer cancel()
-	roster := c.Roster(c.Height())
-	services := c.reach(ctx, roster, askAll)
 	type word struct {
-		power int64
-		root  string
+		witness
+		standing
 	}
-	words := make(chan word, len(services))
-	for slot, service := range services {
-		go func() {
-			w := word{power: roster.Power(slot)}
-			if response, err := service.GetRoots(ctx, connect.NewRequest(&apiv1.GetRootsRequest{Height: uint64(m.Height)})); err == nil {
-				w.root = response.Msg.GetCombinedRoot()
-			}
-			words <- w
-		}()
+	roster := c.Roster(max(c.Height(), c.verifier.book.Reached()))
+	witnesses := c.reach(ctx, roster, askAll)
+	words, awaited := make(chan word, len(witnesses)), 0
+	for _, w := range witnesses {
+		if w.awaited {
+			awaited++
+		}
+		go func() { words <- word{w, c.testify(ctx, w, certificate)} }()
 	}
-	var same, other, heard int64
-	for range services {
+	var power [upheld + 1]int64
+	result, third, owed := unheard, roster.Total()/3, c.isOwedAThird()
+	for range witnesses {
 		w := <-words
-		if heard += w.power; w.root == m.Root.String() {
-			same += w.power
-		} else if w.root != "" {
-			other += w.power
+		switch power[w.standing] += w.power; {
+		case power[upheld] > third:
+			return upheld
+		case power[contradicted] > third:
+			return contradicted
+		case w.standing == contradicted:
+			result = contradicted
+		case !owed || power[unshown]+power[upheld] > third:
+			result = max(result, unshown)
 		}
-		if max(same, other) > roster.Total()/3 {
-			return same > other, true
+		if w.awaited {
+			awaited--
 		}
-		if heard >= roster.Quorum() && other == 0 {
+		if awaited == 0 && result == unshown && !askAll {
 			break
 		}
 	}
-	return false, false
+	return result
 }
 
-// reach returns the validators among the endpoints, by slot. If asked it adds the others, without a token, until ctx ends.
-func (c *Client) reach(ctx context.Context, roster genesis.Roster, all bool) map[int]apiv1connect.NodeServiceClient {
-	services := map[int]apiv1connect.NodeServiceClient{}
+// testify returns one witness's word. It takes a contradiction only with its certificate, so that nobody without the past keys can raise one.
+func (c *Client) testify(ctx context.Context, w witness, certificate *Certificate) standing {
+	height := uint64(certificate.Manifest.Height)
+	if w.link != nil && w.power > 0 && height < w.link.oldest.Load() {
+		return unshown
+	}
+	response, err := w.service.GetRoots(ctx, connect.NewRequest(&apiv1.GetRootsRequest{Height: height, Proof: new(apiv1.Proof)}))
+	refusal, _ := errors.AsType[*Error](callError(err))
+	switch {
+	case err != nil && w.link == nil, errors.Is(ctx.Err(), context.Canceled):
+		return unheard
+	case refusal != nil && refusal.Code == apiv1.ErrorCode_ERROR_CODE_PRUNED:
+		w.link.oldest.Store(uint64(refusal.Oldest))
+		return unshown
+	case err != nil:
+		w.link.silentAt.Store(time.Now().UnixMilli())
+		return unheard
+	}
+	shown := response.Msg.GetCertificate().GetEncoding()
+	if _, manifest, _ := certificates.Split(shown); bytes.Equal(manifest, certificate.Manifest.Encode()) {
+		return upheld
+	}
+	if other, err := c.verifier.signatures.Verify(shown); err == nil && uint64(other.Height) == height {
+		return contradicted
+	}
+	return unheard
+}
+
+// reach returns the endpoints. If asked it adds the other validators, without a token, until ctx ends.
+func (c *Client) reach(ctx context.Context, roster genesis.Roster, all bool) (witnesses []witness) {
+	counted := map[int]bool{}
+	for _, l := range c.links() {
+		w := witness{service: l.service, link: l, awaited: time.Since(time.UnixMilli(l.silentAt.Load())) > avoidFor}
+		if v := c.router.validatorAt(l.index); !v.IsVacant() {
+			if slot := roster.Slot(v.Name); slot >= 0 && !counted[slot] {
+				w.power, counted[slot] = roster.Power(slot), true
+			}
+		}
+		witnesses = append(witnesses, w)
+	}
 	for slot, v := range roster {
-		if !all || v.Power == 0 || !isURL(v.API) {
+		if !all || counted[slot] || v.Power == 0 || !isURL(v.API) {
 			continue
 		}
 		if transport, err := newTransport(ctx, c.seating.config.TLS); err == nil {
-			services[slot] = apicodec.NewClient(&http.Client{Transport: transport, CheckRedirect: stay}, v.API, maxReplyBytes)
+			service := apicodec.NewClient(&http.Client{Transport: transport, CheckRedirect: stay}, v.API, maxReplyBytes)
+			witnesses = append(witnesses, witness{service: service, power: v.Power})
 		}
 	}
-	for _, l := range c.links() {
-		if v := c.router.validatorAt(l.index); !v.IsVacant() && roster.Slot(v.Name) >= 0 {
-			services[roster.Slot(v.Name)] = l.service
-		}
-	}
-	return services
+	return witnesses
 }

@@ -137,13 +137,16 @@ func (c chronicler) GetLinks(_ context.Context, r *connect.Request[apiv1.GetLink
 }
 
 func (c chronicler) GetRoots(_ context.Context, r *connect.Request[apiv1.GetRootsRequest]) (*connect.Response[apiv1.GetRootsResponse], error) {
-	m := c.manifest(500, nil)
+	m, signers := c.manifest(500, nil), []int(nil)
 	if r.Msg.GetHeight() == 5 {
+		signers = []int{0}
 		if m = c.manifest(5, c.results()); c.pruned {
-			return nil, connect.NewError(connect.CodeOutOfRange, errors.New("pruned"))
+			refusal := connect.NewError(connect.CodeOutOfRange, errors.New("pruned"))
+			refusal.AddDetail(must.Get(connect.NewErrorDetail(&apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_PRUNED})))
+			return nil, refusal
 		}
 	}
-	return connect.NewResponse(&apiv1.GetRootsResponse{Height: uint64(m.Height), CombinedRoot: m.Root.String(), Certificate: &apiv1.Certificate{Encoding: c.certify(m)}}), nil
+	return connect.NewResponse(&apiv1.GetRootsResponse{Height: uint64(m.Height), CombinedRoot: m.Root.String(), Certificate: &apiv1.Certificate{Encoding: c.certify(m, signers...)}}), nil
 }
 
 func (c chronicler) GetHistory(context.Context, *connect.Request[apiv1.GetHistoryRequest]) (*connect.Response[apiv1.GetHistoryResponse], error) {
@@ -155,6 +158,12 @@ func (c chronicler) GetHistory(context.Context, *connect.Request[apiv1.GetHistor
 		Height: 500, Next: "1", Done: true, Entries: []*apiv1.HistoryEntry{{Transaction: c.tx.Bytes, Receipt: receipt}},
 		Certificates: []*apiv1.Certificate{{Height: 5, Encoding: c.certify(c.manifest(5, c.results()), 0)}},
 	}), nil
+}
+
+func (c chronicler) GetReceipts(ctx context.Context, _ *connect.Request[apiv1.GetReceiptsRequest]) (*connect.Response[apiv1.GetReceiptsResponse], error) {
+	page := must.Get(c.GetHistory(ctx, nil)).Msg
+	fate := &apiv1.Fate{Id: c.tx.ID.String(), State: apiv1.Fate_STATE_FINAL, Receipt: page.Entries[0].Receipt}
+	return connect.NewResponse(&apiv1.GetReceiptsResponse{Height: 500, Fates: []*apiv1.Fate{fate}, Certificates: page.Certificates}), nil
 }
 
 func (c chronicler) serve(t *testing.T) string {
@@ -196,7 +205,7 @@ func TestAPastQuorumCannotForgeTheFateOfAReference(t *testing.T) {
 			for i := range g.Validators {
 				node := chronicler{dynasty: d, tx: c.real, pruned: c.pruned}
 				if i == 0 {
-					node = chronicler{dynasty: d, tx: c.forged, outcome: format.Outcome{Status: format.Rejected, Code: "funds"}}
+					node = chronicler{dynasty: d, tx: c.forged, pruned: c.pruned, outcome: format.Outcome{Status: format.Rejected, Code: "funds"}}
 				}
 				g.Validators[i].API = node.serve(t)
 			}
@@ -247,4 +256,24 @@ func TestAClientOfOneFollowerLearnsAFateThatPastValidatorsCertified(t *testing.T
 		t.Error(err)
 	}
 	ts.NotFooled(t, &g, follower, follower, ts.Question{"reference", holder[:], 7})
+}
+
+// The client is new, so it must also learn that the founder has lost its power.
+func TestAPastQuorumCannotForgeAHeightThatOthersKeep(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	d := newDynasty()
+	d.amend(100, 1)
+	tx := must.Get(format.Draft{Genesis: d.Genesis().Hash(), Expiry: 15, Legs: []format.Leg{{App: "a"}}}.Sign(newKey(0)))
+	honest, g := chronicler{dynasty: d, tx: tx}, *d.Genesis()
+	g.Validators = slices.Clone(g.Validators)
+	for i := range g.Validators {
+		g.Validators[i].API = honest.serve(t)
+	}
+	g.Validators[1].API = chronicler{dynasty: d, tx: tx, outcome: format.Outcome{Status: format.Rejected, Code: "funds"}}.serve(t)
+	client := must.Get(New(Config{Genesis: &g, Dir: t.TempDir(), Retry: Retry{After: time.Hour}}))
+	defer client.Close()
+	if fate, err := client.Lookup(t.Context(), tx.ID, ReadOptions{Route: Route{Entry: []int{1}}}); err != nil || fate.Receipt.Outcome.Status != format.Applied {
+		t.Errorf("got %+v, %v", fate, err)
+	}
+	ts.Concludes(t, honest.manifest(5, honest.results()).Root.String(), &g, 1, ts.Question{"roots", 5})
 }

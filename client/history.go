@@ -28,6 +28,8 @@ type HistoryQuery struct {
 	Limit       int // 20 by default
 }
 
+func (q HistoryQuery) limit() int { return cmp.Or(max(q.Limit, 0), defaultHistoryEntries) }
+
 // An Entry is a transaction in a history, with its verified receipt.
 // Its signatures are checked again only if the validators that certified it have since lost their power.
 type Entry struct {
@@ -36,7 +38,7 @@ type Entry struct {
 }
 
 // A HistoryPage is a history from a query's cursor to Next. Each entry is verified, belongs there and is in
-// order. That none is left out is one node's word.
+// order. That none is left out has no proof, but only an Agreement, about the heights that its nodes keep.
 type HistoryPage struct {
 	Entries []Entry
 	Next    format.Cursor
@@ -44,6 +46,7 @@ type HistoryPage struct {
 	// A page that is not done may yet be short, or empty.
 	Done           bool
 	Oldest, Height format.Height
+	Agreement      Agreement
 }
 
 // History returns a page of a history. Any node can go on from any other's. It ignores [ReadOptions.Height].
@@ -53,7 +56,25 @@ func (c *Client) History(ctx context.Context, q HistoryQuery, o ReadOptions) (*H
 
 func (c *Client) history(ctx context.Context, q HistoryQuery, wait bool, o ReadOptions) (*HistoryPage, error) {
 	o.Height, o.large = 0, wait // A call that waits must not be hedged.
-	return ask(ctx, c, o, c.askHistory(q, wait, o))
+	if err := c.orient(ctx, o); err != nil {
+		return nil, err
+	}
+	first := c.askHistory(q, wait, o)
+	r, err := ask(ctx, c, o, func(ctx context.Context, l *link) (reply[*HistoryPage], error) {
+		page, err := first(ctx, l)
+		// The next page comes from elsewhere, or one node could keep its reader paging for ever.
+		if err == nil && len(page.Entries) == 0 && !page.Done && len(c.links()) > 1 {
+			c.router.failed(l.index, false, time.Now())
+		}
+		return reply[*HistoryPage]{endpoint: l.index, result: page}, err
+	})
+	if err == nil {
+		err = c.complete(ctx, q, r.result, r.endpoint, o)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.result, nil
 }
 
 func (c *Client) askHistory(q HistoryQuery, wait bool, o ReadOptions) call[*HistoryPage] {
@@ -77,29 +98,22 @@ func (c *Client) askHistory(q HistoryQuery, wait bool, o ReadOptions) call[*Hist
 		if err := c.confirmUnproven(ctx, l, r, page.Height); err != nil {
 			return nil, err
 		}
-		// The next page comes from elsewhere, or one node could keep its reader paging for ever.
-		if len(page.Entries) == 0 && !page.Done && len(c.links()) > 1 {
-			c.router.failed(l.index, false, time.Now())
-		}
 		return page, c.checkDated(ctx, q.Subject, page.Entries)
 	}
 }
 
 func (r reading) historyPage(q HistoryQuery, reply *apiv1.GetHistoryResponse) (*HistoryPage, error) {
 	page := &HistoryPage{Done: reply.GetDone(), Oldest: format.Height(reply.GetOldestHeight()), Height: format.Height(reply.GetHeight())}
-	if page.Next.UnmarshalText([]byte(reply.GetNext())) != nil || page.Next.Height == 0 || len(reply.GetEntries()) > cmp.Or(max(q.Limit, 0), defaultHistoryEntries) {
+	if page.Next.UnmarshalText([]byte(reply.GetNext())) != nil || page.Next.Height == 0 || len(reply.GetEntries()) > q.limit() {
 		return nil, unverifiable("a page of a history without a cursor, or with too many entries")
 	}
 	evidence := map[uint64][]*apiv1.Certificate{}
 	for _, c := range reply.GetCertificates() {
 		evidence[c.GetHeight()] = []*apiv1.Certificate{c}
 	}
-	end, direction := format.Cursor{Height: page.Height + 1}, 1
-	at := q.Cursor
-	if q.NewestFirst {
-		if direction = -1; at == (format.Cursor{}) {
-			at = end
-		}
+	end, at := format.Cursor{Height: page.Height + 1}, q.Cursor
+	if q.NewestFirst && at == (format.Cursor{}) {
+		at = end
 	}
 	for _, told := range reply.GetEntries() {
 		tx, err := format.ParseTx(told.GetTransaction())
@@ -110,16 +124,13 @@ func (r reading) historyPage(q HistoryQuery, reply *apiv1.GetHistoryResponse) (*
 		if err != nil {
 			return nil, err
 		}
-		near, far := receipt.Before(), receipt.After()
-		if q.NewestFirst {
-			near, far = far, near
-		}
-		if near.Compare(at)*direction < 0 || !tx.Concerns(q.Subject, receipt.Receipt) {
+		near, far := q.around(receipt)
+		if q.compare(near, at) < 0 || !tx.Concerns(q.Subject, receipt.Receipt) {
 			return nil, unverifiable("transaction %s is out of order, or not in that history", tx.ID)
 		}
 		page.Entries, at = append(page.Entries, Entry{receipt, tx}), far
 	}
-	if page.Next.Compare(at)*direction < 0 || page.Next.Compare(end) > 0 || page.Next == q.Cursor && !page.Done {
+	if q.compare(page.Next, at) < 0 || page.Next.Compare(end) > 0 || page.Next == q.Cursor && !page.Done {
 		return nil, unverifiable("a page of a history ends at %s", page.Next)
 	}
 	if page.Done && !q.NewestFirst && page.Next != end || !page.Done && len(page.Entries) == 0 && page.Next != (format.Cursor{Height: page.Next.Height}) {
@@ -129,7 +140,7 @@ func (r reading) historyPage(q HistoryQuery, reply *apiv1.GetHistoryResponse) (*
 }
 
 // Subscribe yields a history from a cursor on, oldest first, and then each entry as it is settled. It moves between
-// endpoints as they fail, and repeats nothing. That it leaves nothing out is each node's word: see [HistoryPage].
+// endpoints as they fail, and repeats nothing. For what shows that it leaves nothing out, see [HistoryPage].
 // To resume later, keep the last entry's After. To begin now, give the height after that of [Client.Sync].
 // It ends with an error when ctx does, or when the tries run out.
 func (c *Client) Subscribe(ctx context.Context, subject format.Subject, from format.Cursor, o ReadOptions) iter.Seq2[Entry, error] {

@@ -67,6 +67,9 @@ func fitOneCall(keys [][]byte) int {
 
 // readSome fills in the answers for the first of the keys, at least one, and returns their number.
 func (c *Client) readSome(ctx context.Context, part format.Part, keys [][]byte, into []Answer, o ReadOptions) (int, error) {
+	if err := c.orient(ctx, o); err != nil {
+		return 0, err
+	}
 	r, application := c.newReading(o), c.verifier.book.Newest().Applications[part].Name
 	request := &apiv1.QueryRequest{Application: application, Keys: keys, Height: uint64(r.exact), MinHeight: uint64(r.least), Proof: r.proof()}
 	answers, err := ask(ctx, c, o, func(ctx context.Context, l *link) ([]Answer, error) {

@@ -83,6 +83,7 @@ func TestALargeLinkArrivesOnceOverASlowLine(t *testing.T) {
 		for _, first := range []string{"honest", "liar"} {
 			synctest.Test(t, func(t *testing.T) {
 				c, line, began := must.Get(New(Config{Genesis: s.genesis, Dir: t.TempDir()})), &slowLine{reply: reply}, time.Now()
+				c.SkipOrientation() // The line carries only links.
 				for i, host := range []string{first, "honest", "honest", "honest"} {
 					l := c.links()[i]
 					l.bulk = apicodec.NewClient(&http.Client{Transport: meter{line}}, "http://"+host+".invalid", maxMegablockBytes)

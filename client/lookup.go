@@ -59,6 +59,10 @@ func (c *Client) checkLapse(l *link, ids [][]byte, signature []byte) error {
 // power agrees, or it has asked every endpoint that it can reach. It ignores
 // [ReadOptions.Height].
 func (c *Client) Lookup(ctx context.Context, id format.ID, o ReadOptions) (*Fate, error) {
+	o.Height = max(id.Expiry(), 1)
+	if err := c.orient(ctx, o); err != nil {
+		return nil, err
+	}
 	o.Height = 0
 	era := c.verifier.book.Era(c.Height())
 	fate, err := c.inquire(ctx, id, o)

@@ -67,9 +67,9 @@ func (w *wave) add(ctx context.Context, group []Transaction) (fits bool) {
 		}
 		if w.ranges[holder] == 0 {
 			w.ranges[holder] = format.DefaultRanges
-			ranges, agreement, _ := agreeOnRow(ctx, w.client, holder, ReadOptions{}, func(row format.Row) int { return row.MaxRanges })
+			answer, agreement, _ := agreeOnRow(ctx, w.client, holder, ReadOptions{}, func(row format.Row) int { return row.MaxRanges })
 			if agreement == OfAThird {
-				w.ranges[holder] = max(ranges, format.DefaultRanges)
+				w.ranges[holder] = max(answer.of(holder).MaxRanges, format.DefaultRanges)
 			}
 		}
 		fits = fits && w.sent[holder] <= w.ranges[holder]

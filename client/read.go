@@ -74,6 +74,9 @@ func (r reading) verify(height uint64, evidence []byte) (*Certificate, error) {
 // Roots returns the certificate of a height. Its manifest holds the combined
 // root and the root of every application.
 func (c *Client) Roots(ctx context.Context, o ReadOptions) (*Certificate, error) {
+	if err := c.orient(ctx, o); err != nil {
+		return nil, err
+	}
 	return ask(ctx, c, o, c.newReading(o).roots)
 }
 
@@ -138,6 +141,9 @@ type Answer struct {
 
 // Query reads an application's state.
 func (c *Client) Query(ctx context.Context, q Query, o ReadOptions) (*Answer, error) {
+	if err := c.orient(ctx, o); err != nil {
+		return nil, err
+	}
 	part, err := c.FindPart(ctx, q.Application, o)
 	if err != nil {
 		return nil, err
@@ -216,6 +222,10 @@ type Write struct{ Key, Value []byte }
 // DryRun runs a transaction on the newest state, and keeps nothing. The node is
 // sent no signature or seal, so it cannot submit what it was only asked to try.
 func (c *Client) DryRun(ctx context.Context, t Transaction, o ReadOptions) (*Trace, error) {
+	o.Height = 0
+	if err := c.orient(ctx, o); err != nil {
+		return nil, err
+	}
 	tx, err := c.Unsigned(t)
 	if err != nil {
 		return nil, err

@@ -34,12 +34,14 @@ func (c *Client) Reference(ctx context.Context, account format.Address, referenc
 		}
 	}
 	fate := &ReferenceFate{Height: c.newReading(o).least}
-	fate.Use, fate.Agreement, err = agreeOnRow(ctx, c, account, o, func(row format.Row) format.Use {
+	use := func(row format.Row) format.Use {
 		if reference == 0 {
 			return format.Unused
 		}
 		return row.Use(reference)
-	})
+	}
+	answer, agreement, err := agreeOnRow(ctx, c, account, o, use)
+	fate.Use, fate.Agreement = use(answer.of(account)), agreement
 	if err == nil && fate.Use != format.Unused {
 		err = c.findUse(ctx, format.Subject{Account: account, Reference: reference}, o, fate)
 	}

@@ -33,6 +33,7 @@ func TestTrueRefusalsMakeNoLiars(t *testing.T) {
 	if <-r.done; !refusedWith(r.err, apiv1.ErrorCode_ERROR_CODE_TOO_LARGE) || len(r.setbacks) != 1 {
 		t.Errorf("too large: got %v after %d setbacks", r.err, len(r.setbacks))
 	}
+	route.Retry.After = time.Second // It waits that long after each of these refusals.
 	r = begin(t, n.client(), route, client.Transaction{Key: apitest.Key, Legs: []format.Leg{sink, {App: "nothing"}}})
 	if <-r.done; !errors.Is(r.err, client.ErrGaveUp) {
 		t.Errorf("an unknown application: got %v", r.err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -37,6 +38,10 @@ type submitStream = connect.BidiStreamForClient[apiv1.SubmitStreamRequest, apiv1
 
 // A link is the way to one endpoint.
 type link struct {
+	// When it was last asked for a past certificate: the oldest height that it kept, and the Unix millisecond at which it failed to answer.
+	oldest   atomic.Uint64
+	silentAt atomic.Int64
+
 	index   int
 	service apiv1connect.NodeServiceClient
 	bulk    apiv1connect.NodeServiceClient // the same, with room for megablocks

@@ -72,6 +72,7 @@ func (n *network) client() *client.Client {
 		n.t.Fatal(err)
 	}
 	n.t.Cleanup(c.Close)
+	c.SkipOrientation()
 	last := client.ReadOptions{Route: client.Route{Entry: []int{len(n.nodes) - 1}}}
 	if _, err := c.Roots(n.t.Context(), last); err != nil {
 		n.t.Fatal(err)

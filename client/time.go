@@ -87,9 +87,29 @@ func searchTime(moment int64, interval time.Duration, at func(format.Height) (*f
 	}
 	switch {
 	case pruned != nil:
-		return 0, pruned
+		return searchBelowGaps(moment, after.Height, pruned, at)
 	case before == 0:
 		return 0, fmt.Errorf("%w: its first is of %s", ErrNoSuchTime, timeText(after.Time))
+	}
+	return before, nil
+}
+
+// searchBelowGaps looks for a moment from the first height up, since what was pruned may have been only a gap in an archive.
+func searchBelowGaps(moment int64, top format.Height, pruned error, at func(format.Height) (*format.Manifest, error)) (format.Height, error) {
+	// The time of before is not after the moment. That of after is, if it is kept.
+	before, after, kept := format.Height(0), top, true
+	for probe := format.Height(1); before+1 < after; probe = before + (after-before)/2 {
+		switch m, err := at(probe); {
+		case hasCode(err, apiv1.ErrorCode_ERROR_CODE_PRUNED), err == nil && m.Time > moment:
+			after, kept = probe, err == nil
+		case err != nil:
+			return 0, err
+		default:
+			before = probe
+		}
+	}
+	if before == 0 || !kept {
+		return 0, pruned
 	}
 	return before, nil
 }

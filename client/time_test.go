@@ -58,3 +58,18 @@ func TestTheSearchForATimeFindsTheLastHeightBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSearchForATimePassesAnArchivesGap(t *testing.T) {
+	at := func(height format.Height) (*format.Manifest, error) {
+		if height = cmp.Or(height, 1000); height > 100 && height < 900 {
+			return nil, &Error{Code: apiv1.ErrorCode_ERROR_CODE_PRUNED, Oldest: 900}
+		}
+		return &format.Manifest{Height: height, Time: 100 * int64(height)}, nil
+	}
+	for want := format.Height(1); want < 1000; want++ {
+		got, err := searchTime(100*int64(want)+1, 250*time.Millisecond, at)
+		if inGap := want >= 100 && want < 900; inGap != hasCode(err, apiv1.ErrorCode_ERROR_CODE_PRUNED) || !inGap && got != want {
+			t.Fatalf("it finds height %d for %d: %v", got, want, err)
+		}
+	}
+}

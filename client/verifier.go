@@ -59,6 +59,9 @@ type Verifier struct {
 	// lacking is called when a certificate names an unknown roster, and entered for each new highest height. Either may be nil.
 	lacking, entered func()
 	searches         singleflight.Group
+	// dated, unless nil, must pass a certificate that only past validators have signed. upheld has those that it has passed.
+	dated  func(*Certificate) error
+	upheld [keptCertificates]atomic.Pointer[Certificate]
 }
 
 // NewVerifier returns a verifier for a network. For the heights after a change of validators it needs [Verifier.Links].
@@ -74,6 +77,18 @@ func (v *Verifier) Height() format.Height { return format.Height(v.highest.Load(
 // Certificate returns the verified certificate of a height. It looks at
 // evidence only if it has none already that any of today's honest validators must have signed.
 func (v *Verifier) Certificate(height format.Height, evidence []byte) (*Certificate, error) {
+	c, err := v.signed(height, evidence)
+	if upheld := &v.upheld[height%keptCertificates]; err == nil && v.dated != nil && v.isDated(c) && upheld.Load() != c {
+		if err := v.dated(c); err != nil {
+			v.kept[height%keptCertificates].CompareAndSwap(c, nil)
+			return nil, err
+		}
+		upheld.Store(c)
+	}
+	return c, err
+}
+
+func (v *Verifier) signed(height format.Height, evidence []byte) (*Certificate, error) {
 	if known := v.known(height); v.suffices(known, evidence) {
 		return known, nil
 	}

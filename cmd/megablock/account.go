@@ -116,5 +116,5 @@ func (v rowView) writeText(w io.Writer) {
 			fmt.Fprintf(w, "references\tnone above %d, known from %d, in %d of %d ranges\n", highest, max(v.Row.Floor, 1), len(v.Row.Used), v.Row.MaxRanges)
 		}
 	}
-	fmt.Fprintf(w, "height\t%d\nverified\t%s\n", v.Height, v.Verified)
+	fmt.Fprintf(w, "height\t%d\nverified\tno: the nodes that were asked agree on it\n", v.Height)
 }

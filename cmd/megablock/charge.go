@@ -30,7 +30,7 @@ func (v chargeView) writeCharge(w io.Writer) {
 	}
 }
 
-// A sighting is a node's word on whether an account had a row after a height.
+// A sighting is the nodes' word on whether an account had a row after a height.
 type sighting struct {
 	hasRow bool
 	height format.Height

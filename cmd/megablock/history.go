@@ -28,7 +28,7 @@ func (c *cli) historyCommand() *cobra.Command {
 		Short: "List or follow the transactions that touched an account or an application",
 		Long: `It lists the newest first, or with --after the oldest first, and ends with the cursor to go on from. A height is a cursor too.
 An account's history has what it sent or was a party to, and what applied with its address in a call, a value or an event.
-Each entry is verified. That none is left out is one node's word.`,
+Each entry is verified. That none is left out is the word of over a third of the power, if the nodes that keep those heights have that.`,
 		Example: "  megablock history @alice\n  megablock history @alice --after 1 --follow",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, s *session, args []string) (view, error) {
@@ -68,7 +68,7 @@ func (s *session) historyQuery(ctx context.Context, word string, f historyFlags)
 }
 
 func (s *session) listHistory(ctx context.Context, q client.HistoryQuery, limit int) (view, error) {
-	v := historyView{Entries: []entryView{}, newestFirst: q.NewestFirst}
+	v := historyView{Entries: []entryView{}, newestFirst: q.NewestFirst, agreement: client.OfAThird}
 	for !v.Done && len(v.Entries) < limit {
 		q.Limit = min(limit-len(v.Entries), client.MaxHistoryEntries)
 		page, err := s.History(ctx, q, client.ReadOptions{})
@@ -78,6 +78,7 @@ func (s *session) listHistory(ctx context.Context, q client.HistoryQuery, limit 
 		for _, e := range page.Entries {
 			v.Entries = append(v.Entries, s.viewEntry(ctx, e))
 		}
+		v.agreement = min(v.agreement, page.Agreement)
 		q.Cursor, v.Next, v.Done, v.Oldest, v.Height = page.Next, page.Next, page.Done, page.Oldest, page.Height
 	}
 	return v, nil
@@ -148,6 +149,7 @@ type historyView struct {
 	Height  format.Height `json:"height"`
 
 	newestFirst bool
+	agreement   client.Agreement // the weakest of its pages
 }
 
 func (v historyView) writeText(w io.Writer) {
@@ -160,7 +162,11 @@ func (v historyView) writeText(w io.Writer) {
 	case !v.Done:
 		fmt.Fprintf(w, "go on with\t--before %s\n", v.Next)
 	}
-	fmt.Fprintf(w, "the node has\theights %d to %d\nverified\teach entry; that none is left out is one node's word\n", v.Oldest, v.Height)
+	word := "the word of too few nodes to be sure"
+	if v.agreement == client.OfAThird {
+		word = "the word of over a third of the power, for the heights that they keep"
+	}
+	fmt.Fprintf(w, "the node has\theights %d to %d\nverified\teach entry; that none is left out is %s\n", v.Oldest, v.Height, word)
 }
 
 func (c *cli) referenceCommand() *cobra.Command {

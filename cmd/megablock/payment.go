@@ -13,7 +13,11 @@ import (
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 )
+
+// sightFor is how long a payment waits for the sight of the rows that it may open.
+const sightFor = time.Second
 
 // send submits a transaction, and fails unless it applies or an earlier one with its reference has.
 func (c *cli) send(ctx context.Context, s *session, t client.Transaction) (view, error) {
@@ -34,7 +38,14 @@ func (s *session) submit(ctx context.Context, t client.Transaction) (view, error
 	defer cancel()
 	go func() { _, _ = s.Terms(ctx, client.ReadOptions{}) }()
 	rows := make(chan map[format.Address]sighting, 1)
-	go func() { rows <- s.sightRows(ctx, tx) }()
+	sighting, sighted := context.WithTimeout(ctx, sightFor)
+	go func() {
+		defer sighted()
+		rows <- s.sightRows(ctx, tx)
+	}()
+	if s.genesis.Format < genesis.Format3 { // From then on the receipt shows them.
+		<-sighting.Done()
+	}
 	receipt, err := s.Submit(ctx, t)
 	if err != nil {
 		return nil, unsettled(tx, err)

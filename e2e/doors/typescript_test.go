@@ -50,12 +50,19 @@ func startForTypeScript(t *testing.T) string {
 	Start(n.Nodes...)
 	AwaitReady(n.Nodes...)
 	n.AwaitCharter(func(c *genesis.Charter) bool { return c.Adopted() && HasEveryOperator(c) })
+	return homeForTypeScript(n)
+}
+
+func homeForTypeScript(n *Network) string {
+	t, urls := n.T, ""
 	home := config.Home(n.ClientHome())
 	Check(t, keyfile.Save(home.AccountKeyFile("alice"), Alice))
 	for i, v := range n.Nodes {
 		Check(t, keyfile.Save(home.AccountKeyFile(fmt.Sprint("operator", i)), v.Key(v.Home.OperatorKeyFile())))
 		Check(t, keyfile.Save(home.AccountKeyFile(fmt.Sprint("node", i)), v.Key(v.Home.NodeKeyFile())))
+		urls += "http://" + v.API + "\n"
 	}
+	Check(t, os.WriteFile(home.Path("urls"), []byte(urls), 0o600))
 	return string(home)
 }
 
@@ -80,7 +87,12 @@ func TestTypeScriptKeepsAndEndsItsConnections(t *testing.T) {
 }
 
 func TestTypeScriptRefusesForgeries(t *testing.T) {
-	node(t, startForTypeScript(t), "forgeries.test.js")
+	needTypeScript(t)
+	n := NewAmendable(t, 0)
+	n.SetWindow(256)
+	Start(n.Nodes...)
+	n.AmendEverything()
+	node(t, homeForTypeScript(n), "forgeries.test.js")
 }
 
 func TestTypeScriptSettlesAndFollowsTheValidators(t *testing.T) {

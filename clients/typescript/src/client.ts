@@ -2,17 +2,18 @@ import { shelf } from "#platform";
 import { Lapsed, proven, Unanswered, wellFormed } from "./errors.js";
 import { empty, equal, hash, hex, unhex, utf8 } from "./format/bytes.js";
 import type { Charter, Genesis } from "./format/genesis.js";
-import { chargeOf, openingsOf, priceOf } from "./format/price.js";
+import { chargeOf, openingsOf, priceOf, rowsNeeded } from "./format/price.js";
 import { type Body, decodeTransaction, expiryOf, type SignedTransaction } from "./format/transaction.js";
 import type { Address } from "./format/values.js";
 import type { SubBlock } from "./gen/megablock/api/v1/api_pb.js";
 import { Chain } from "./net/chain.js";
 import { type Fate, Fates } from "./net/fates.js";
-import { findNewest, type Page, type Paging, readPage } from "./net/histories.js";
+import { completePage, findNewest, type Page, type Paging, readPage } from "./net/histories.js";
 import type { Access, Endpoint, Node } from "./net/node.js";
 import { type Limits, NotYet, Router } from "./net/router.js";
 import { Sender } from "./net/sender.js";
 import { after, sleep } from "./net/timers.js";
+import { hasRow } from "./net/witnesses.js";
 import { ReferenceTurns, SharedSigning } from "./queues.js";
 import type { Query, Row, Schema } from "./schema.js";
 import { bodyFor, draft, signTogether, type Transaction } from "./signing.js";
@@ -99,13 +100,21 @@ export class Client {
     return adopted ? this.#signing.sign(transaction.key, unsigned) : (await signTogether(transaction.key, [unsigned]))[0];
   }
 
-  /** The credit that a transaction costs by the proven charter. It signs nothing. A first reference may also cost a row. */
+  /**
+   * The credit that a transaction costs by the proven charter. It signs nothing.
+   * It includes the rows that legs open, and by the word of over a third of the power, those that a first reference or change of keys buys.
+   */
   async price(transaction: Transaction, limits: Limits = {}): Promise<bigint> {
     await this.#refresh(limits);
     const { height } = this;
     await this.#learnCharters(limits, height);
     const [charter, body] = [this.#verifier.charterAt(height + 1), bodyFor(transaction, this.genesis.hash, 1n)];
-    return priceOf(charter, body) + openingsOf(charter, body);
+    return priceOf(charter, body) + openingsOf(charter, body) + charter.prices.row * await this.#countRowless(rowsNeeded(body), limits);
+  }
+
+  async #countRowless(accounts: Address[], limits: Limits): Promise<bigint> {
+    const rows = await Promise.all(accounts.map((account) => this.#persist((signal) => hasRow(this.#chain, account, signal), limits)));
+    return BigInt(rows.filter((has) => !has).length);
   }
 
   /**
@@ -267,11 +276,17 @@ export class Client {
   async history(subject: Subject, options: HistoryOptions = {}): Promise<Page> {
     if (options.cursor) placeOf(options.cursor);
     if ("application" in subject) await this.#part(subject.application, options);
-    return this.#ask(options, readHedgeMs + (options.wait ? historyWaitMs : 0), (node, signal) => readPage(this.#chain, node, subject, options, signal));
+    const deadline = performance.now() + (options.timeoutMs ?? readMs);
+    const [node, page] = await this.#ask(options, readHedgeMs + (options.wait ? historyWaitMs : 0),
+      async (node, signal) => [node, await readPage(this.#chain, node, subject, options, signal)] as const);
+    // The next page comes from elsewhere, or one node could keep its reader paging for ever.
+    if (page.entries.length === 0 && !page.done) this.#chain.router.blame(node, new Unanswered("the page is empty"));
+    const limits = { signal: options.signal, timeoutMs: Math.max(1, Math.ceil(deadline - performance.now())) };
+    return this.#persist((signal) => completePage(this.#chain, node, subject, options, page, signal), limits);
   }
 
   /**
-   * Follows a history from a cursor, and repeats nothing. That a page leaves nothing out is one node's word.
+   * Follows a history from a cursor, and repeats nothing. Each page says who confirms that it leaves nothing out.
    * Store each page's `next` along with what you make of its entries.
    */
   async *subscribe(subject: Subject, cursor: string | undefined, limits: Limits = {}): AsyncGenerator<Page, never> {

@@ -17,6 +17,7 @@ import { Router } from "../src/net/router.js";
 import { Fields } from "../src/verify/wire.js";
 import { alice, connect, genesis, key, newKey, patient, pay, reach, tamper, urls } from "./network.js";
 
+process.env.XDG_CACHE_HOME = "/dev/null"; // so that no client starts with another's links
 const honest = connect();
 const [address, other] = [newKey().address, newKey().address];
 const payment = () => ({ key: alice, legs: [ledger.methods.withdraw({ asset: "USD", amount: 1n }), ledger.methods.deposit({ to: address, asset: "USD", portion: "all" })] });

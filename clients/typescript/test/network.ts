@@ -1,4 +1,4 @@
-// The running network that e2e/doors starts: four validators of equal power, and a home with the keys that the tests need.
+// The running network that e2e/doors starts: four validators, of which any two hold over a third and no quorum, and a home with the keys that the tests need.
 import type { Interceptor } from "@connectrpc/connect";
 import { readFileSync } from "node:fs";
 import { after } from "node:test";
@@ -9,7 +9,7 @@ const file = (name: string) => readFileSync(`${process.env.MEGABLOCK_HOME}/${nam
 export const genesis = parseGenesis(file("genesis.json"));
 export const key = (name: string) => new Key(file(`keys/accounts/${name}.key`));
 export const alice = key("alice");
-export const urls = genesis.validators.map((v) => v.api);
+export const urls = file("urls").trim().split("\n");
 export const patient = { timeoutMs: 120_000 };
 
 const clients: Client[] = [];

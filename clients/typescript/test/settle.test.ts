@@ -37,13 +37,18 @@ test("the price before signing is the charge of the receipt, and what the accoun
     return BigInt(((await reply.json()) as { credit: string }).credit);
   };
   const to = newKey().address;
-  for (const terms of [{ legs: [pay(to)], growth: 200n }, { legs: [pay(to), pay(to, 2n ** 62n)] }, { legs: [leg("", "give", alice.address, 1n)] }]) {
+  for (const terms of [{ legs: [pay(to)], growth: 200n }, { legs: [pay(to), pay(to, 2n ** 62n)] }, { legs: [leg("", "give", alice.address, 1n)] }, { legs: [leg("", "open", to)] }]) {
     await client.submit({ key: alice, legs: [pay(to)] }); // Earlier tests' payments are then below the client's height.
     const [transaction, before] = [{ key: alice, ...terms }, await credit()];
     const price = await client.price(transaction, patient);
     const charge = await connect().charge(await client.submit(transaction), transaction, patient);
     assert.deepEqual([charge, before - (await credit()), price > 0n], [price, price, true]);
   }
+  const newcomer = newKey();
+  const [first, before] = [{ key: alice, cosigners: [newcomer], legs: [actingFor(newcomer.address)(pay(to))], reference: 1n }, await credit()];
+  const price = await client.price(first, patient);
+  await client.submit(first);
+  assert.equal(before - (await credit()), price, "a first reference buys a row");
 });
 
 test("many payments share signatures, and their keys and absent ones are proven", async () => {

@@ -63,7 +63,7 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
   query: (application: string, call: string) => client().query({ application, call: bytes(call), decode: hex }),
   expiry: (application: string, timeoutMs?: number) => expiry(client(), application, timeoutMs),
   expiriesKeepUp: (application: string, c: Client = client()) => grows(() => expiry(c, application)),
-  roots: () => client().roots(),
+  roots: (height?: number) => client().roots({ height, ...patient }),
   receipt: (id: string, timeoutMs?: number) => client().receipt(id, { timeoutMs }),
   megablock: (height: number) => client().megablock({ height }),
   send: (transaction: string, timeoutMs?: number) => client().send(bytes(transaction), { timeoutMs }),
@@ -81,6 +81,13 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
   },
   schema: (application: string) => client().schema(application),
   history: (account: string, cursor: string) => client().history({ account: new Address(bytes(account)) }, { cursor }),
+  wholeHistory: async (account: string, newestFirst: boolean, limit: number, c: Client = client()) => {
+    const references = [];
+    for (let page; !page?.done; references.push(...page.entries.map((entry) => Number(entry.transaction.reference)))) {
+      page = await c.history({ account: new Address(bytes(account)) }, { cursor: page?.next, newestFirst, limit, ...patient });
+    }
+    return references;
+  },
   reference: async (account: string, reference: number) => (await client().reference(new Address(bytes(account)), BigInt(reference), patient))?.receipt.outcome.status ?? "none",
   // Each step is a link, or a height and its certificate. The answer has the verifier's height after each, or 0 if it refused the step.
   heights: (steps: (string | [number, string])[]) => {

@@ -2,7 +2,7 @@
 import { equal } from "./bytes.js";
 import type { Charter } from "./genesis.js";
 import { nodePart, type Outcome, type Place } from "./results.js";
-import { type Body, encodeBody } from "./transaction.js";
+import { type Body, encodeBody, type Leg } from "./transaction.js";
 import { type Address, encodeCall } from "./values.js";
 
 /** The credit that ordering takes for a transaction under a charter. */
@@ -19,10 +19,19 @@ export function priceOf({ prices, applications, governors }: Charter, body: Body
   return BigInt(encodeBody(body).length) * prices.byte + BigInt(legs.length) * sum;
 }
 
-/** What the legs that open rows for others take, if they apply. Those after a vote are the council's. */
-export function openingsOf({ prices }: Charter, { legs }: Body): bigint {
-  const count = (method: Uint8Array) => legs.filter(({ application, call }) => !application && equal(call.subarray(0, method.length), method)).length;
-  return count(encodeCall("vote")) > 0 ? 0n : BigInt(count(encodeCall("open"))) * prices.row;
+/** For whom a transaction calls a method of the node, once for each leg. The legs after a vote are the council's. */
+function nodeActors({ legs, sender }: Body, method: string): Address[] {
+  const calls = ({ call }: Leg, name: string) => equal(call.subarray(0, encodeCall(name).length), encodeCall(name));
+  return legs.some((leg) => leg.application || calls(leg, "vote")) ? [] : legs.filter((leg) => calls(leg, method)).map((leg) => leg.party?.account ?? sender);
+}
+
+/** What the legs that open rows take, if they apply. */
+export const openingsOf = ({ prices }: Charter, body: Body): bigint => BigInt(nodeActors(body, "open").length) * prices.row;
+
+/** The accounts whose reference a transaction uses, or whose keys it replaces. Each that has no row buys one. */
+export function rowsNeeded(body: Body): Address[] {
+  const accounts = [...(body.reference ? [body.parties[0]?.account ?? body.sender] : []), ...nodeActors(body, "lock")];
+  return [...new Map(accounts.map((account) => [account.hex, account])).values()];
 }
 
 /** Ordering looks at the reference after it has charged. */

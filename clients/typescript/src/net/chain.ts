@@ -1,11 +1,10 @@
 // Keeps the verifier abreast of the network: its newest height, and its charters.
 import { Forged, proven, Refused, Unanswered } from "../errors.js";
-import { empty, hex } from "../format/bytes.js";
-import { powerOf } from "../format/genesis.js";
+import { empty, equal } from "../format/bytes.js";
 import { decodeReceipt } from "../format/results.js";
 import type { SignedTransaction } from "../format/transaction.js";
 import type { Certificate as Encoded, Receipt as Sent } from "../gen/megablock/api/v1/api_pb.js";
-import type { Certificate } from "../verify/certificate.js";
+import { type Certificate, digestOf, verifyCertificate } from "../verify/certificate.js";
 import { holderSignedExpiry, verifySignatures } from "../verify/history.js";
 import { type Receipt, type Verifier, verifyReceipt } from "../verify/verifier.js";
 import { explain, type Node } from "./node.js";
@@ -36,6 +35,8 @@ export class Chain {
   #polledAt = -Infinity;
   #turn = 0;
   #refreshing?: Promise<unknown>;
+  /** The certificates of past validators that have been held against what other nodes show. */
+  readonly #passed = new WeakSet<Certificate>();
 
   constructor(readonly verifier: Verifier, readonly router: Router) {}
 
@@ -58,6 +59,17 @@ export class Chain {
 
   /** Verifies a certificate that a node has sent, which may be of validators that the client has yet to hear of. */
   async certificate(node: Node, height: number, bytes: Uint8Array = empty): Promise<Certificate> {
+    const certificate = await this.#signed(node, height, bytes);
+    if (this.verifier.isDated(certificate) && !this.#passed.has(certificate) && this.router.nodes.length > 1) {
+      const standing = await this.#weigh(certificate, this.router.nodes);
+      proven(standing !== "contradicted", `past validators have certified two megablocks at height ${height}, and too few of today's show this one`);
+      if (standing === "unheard") throw new Unanswered(`only past validators certify height ${height}, and too few of today's answer`);
+      this.#passed.add(certificate);
+    }
+    return certificate;
+  }
+
+  async #signed(node: Node, height: number, bytes: Uint8Array): Promise<Certificate> {
     try {
       return this.verifier.certificate(height, bytes);
     } catch (error) {
@@ -76,35 +88,39 @@ export class Chain {
 
   /**
    * Past validators can certify anything at their own heights, and in a history the node chooses both the height and the transaction.
-   * So such an entry needs its signatures. The fate of a reference also needs today's validators, unless those have pruned the height.
+   * So such an entry needs its signatures. The fate of a reference also needs today's validators, unless its holder has tied it to its time.
    */
   async checkDated(transaction: SignedTransaction, { certificate }: Receipt, ofReference: boolean, signal: AbortSignal): Promise<void> {
     if (!this.verifier.isDated(certificate)) return;
     verifySignatures(transaction, this.verifier.genesis.hash);
-    if (!ofReference) return;
-    const needed = !holderSignedExpiry(transaction.body);
-    const upheld = await this.#upheld(certificate, needed ? this.router.withAllValidators : this.router.nodes, signal);
-    proven(upheld !== false, `past validators certify transaction ${transaction.id} at height ${certificate.height}, for which today's have another root`);
-    if (needed && !upheld) {
+    if (ofReference && !holderSignedExpiry(transaction.body) && (await this.#weigh(certificate, this.router.withAllValidators, signal)) !== "upheld") {
       throw new Unanswered(`only past validators certify the reference's use at height ${certificate.height}, which too few of today's show: `
         + "ask for the receipt of the ID that you sent");
     }
   }
 
-  /** Whether over a third of the power has a certificate's root or another one, or undefined if too few have any. */
-  #upheld({ height, combined }: Certificate, nodes: Node[], signal: AbortSignal): Promise<boolean | undefined> {
+  /** What nodes say of a certificate: over a third of the power shows it, or else one shows another, or too few keep its height, or too few answer. */
+  #weigh({ height, digest }: Certificate, nodes: Node[], signal?: AbortSignal): Promise<"upheld" | "contradicted" | "unshown" | "unheard"> {
     const { router, verifier } = this;
-    return new Promise((resolve) => {
-      const [same, other, heard]: Node[][] = [[], [], []];
-      void Promise.all(nodes.filter((node) => router.validatorsOf([node]).length > 0).map(async (node) => {
-        const reply = await node.api.getRoots({ height: BigInt(height) }, { timeoutMs: callMs, signal }).catch(() => undefined);
-        if (reply) (reply.combinedRoot === hex(combined) ? same : other).push(node);
-        if (router.includesHonest(same) || router.includesHonest(other)) resolve(router.includesHonest(same));
+    const [same, other, heard]: Node[][] = [[], [], []];
+    const awaited = new Set(nodes.filter((node) => node.avoidedUntil <= performance.now()));
+    const standing = () => (other.length > 0 ? "contradicted" : router.includesHonest(heard) || !router.isOwedAThird ? "unshown" : "unheard");
+    return new Promise((resolve) => void Promise.all(nodes.map(async (node) => {
+      try {
+        const shown = (await node.api.getRoots({ height: BigInt(height), proof: {} }, { timeoutMs: callMs, signal })).certificate?.encoding ?? empty;
+        const alike = equal(digestOf(shown), digest);
+        proven(alike || verifyCertificate(shown, verifier.genesis.hash, (h) => verifier.charterAt(h)).height === height, "the certificate is of another height");
+        (alike ? same : other).push(node);
         heard.push(node);
-        const quorum = 3n * powerOf(router.validatorsOf(heard)) > 2n * powerOf(verifier.charterAt(verifier.height).validators);
-        if (quorum && other.length === 0) resolve(undefined);
-      })).then(() => resolve(undefined));
-    });
+      } catch (error) {
+        const failure = explain(error);
+        if (failure instanceof Refused && failure.code === "PRUNED") heard.push(node);
+        else if (!signal?.aborted) router.blame(node, failure);
+      }
+      awaited.delete(node);
+      if (router.includesHonest(same)) resolve("upheld");
+      else if (router.includesHonest(other) || (awaited.size === 0 && standing() === "unshown")) resolve(standing());
+    })).then(() => resolve(standing())));
   }
 
   /** Has a node prove that the network has reached the height that it names in a reply without proof. */
@@ -119,7 +135,7 @@ export class Chain {
 
   /** Asks every node for its height, until the answers must include an honest validator's. */
   sync(): Promise<void> {
-    const { router, verifier } = this;
+    const { router } = this;
     return new Promise((resolve, reject) => {
       const [asked, answered, failures] = [new Set<Node>(), new Set<Node>(), [] as unknown[]];
       let timer: ReturnType<typeof setTimeout> | undefined;
@@ -139,8 +155,7 @@ export class Chain {
             router.blame(node, failures.at(-1));
           }).finally(review);
         }
-        const outvotable = 3n * powerOf(router.validatorsOf(asked)) <= 2n * powerOf(verifier.charterAt(verifier.height).validators);
-        const [mayDoWithFewer, allHeard] = [outvotable && answered.size > 0, answered.size + failures.length === asked.size];
+        const [mayDoWithFewer, allHeard] = [!router.isOwedAThird && answered.size > 0, answered.size + failures.length === asked.size];
         if (router.includesHonest(answered) || (mayDoWithFewer && allHeard)) return done();
         if (mayDoWithFewer) timer ??= setTimeout(done, patienceMs);
         if (!allHeard) return;

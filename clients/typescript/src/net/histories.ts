@@ -1,16 +1,23 @@
 // Pages of histories, and the search for a reference among all nodes.
 import { proven, Unanswered } from "../errors.js";
+import type { Place } from "../format/results.js";
 import { decodeTransaction } from "../format/transaction.js";
-import { type Entry, type Subject, verifyPage } from "../verify/history.js";
+import { cursorOf, type Entry, order, placeOf, type Subject, verifyPage } from "../verify/history.js";
 import { callMs, type Chain } from "./chain.js";
 import { explain, type Node } from "./node.js";
+import { vouch } from "./witnesses.js";
 
-/** Every entry is verified. That none is left out, and that the page is the last, is one node's word. */
+const defaultLimit = 20;
+
+/** Every entry is verified. That none is left out, and that the page is the last, is the nodes' word about the heights that they keep. */
 export interface Page {
   entries: Entry[];
   next: string;
   done: boolean;
   oldestHeight: number;
+  height: number;
+  /** Whether those nodes hold over a third of the power. */
+  confirmed: boolean;
 }
 
 export interface Paging {
@@ -27,7 +34,7 @@ export async function readPage(chain: Chain, node: Node, subject: Subject, pagin
   const whose = "application" in subject ? subject : { account: subject.account.hex, reference: subject.reference };
   const minHeight = BigInt(chain.verifier.height);
   const reply = await node.api.getHistory({ ...whose, cursor, newestFirst, limit, wait, minHeight, proof: {} }, { signal, timeoutMs });
-  proven(reply.height >= minHeight && reply.entries.length <= (limit || 20), "the page is stale or too long");
+  proven(reply.height >= minHeight && reply.entries.length <= (limit || defaultLimit), "the page is stale or too long");
   // A cursor from the future would make a subscriber skip all that comes until then.
   await chain.confirm(node, Number(reply.height));
   const entries: Entry[] = [];
@@ -38,9 +45,30 @@ export async function readPage(chain: Chain, node: Node, subject: Subject, pagin
     entries.push({ transaction: transaction.body, receipt });
   }
   verifyPage(subject, entries, cursor, reply, newestFirst);
-  // The next page comes from elsewhere, or one node could keep its reader paging for ever.
-  if (entries.length === 0 && !reply.done) chain.router.blame(node, new Unanswered("the page is empty"));
-  return { entries, next: reply.next, done: reply.done, oldestHeight: Number(reply.oldestHeight) };
+  return { entries, next: reply.next, done: reply.done, oldestHeight: Number(reply.oldestHeight), height: Number(reply.height), confirmed: false };
+}
+
+/** Adds to a node's page the entries that witnesses show in its stretch, and ends it earlier if they are then too many. */
+export async function completePage(chain: Chain, source: Node, subject: Subject, { cursor, newestFirst, limit }: Paging, page: Page, signal: AbortSignal): Promise<Page> {
+  const most = limit || defaultLimit;
+  const compare = (a: Place, b: Place) => (newestFirst ? order(b, a) : order(a, b));
+  const side = ({ receipt }: Entry, far: boolean): Place => ({ ...receipt, index: receipt.index + Number(far !== Boolean(newestFirst)) });
+  // A page that ends with the oldest height says that nothing follows.
+  const spans = (place: Place) => compare(place, placeOf(page.next)) < 0 || (newestFirst && page.done);
+  const from = newestFirst && placeOf(cursor || "0").height === 0 ? String(page.height + 1) : cursor;
+  const shown = new Map(page.entries.map((entry) => [cursorOf(entry.receipt), entry]));
+  const confirmed = await vouch(chain.router, source, async (node) => {
+    for (let [at, count] = [from, 0]; ; ) {
+      const { entries, next, done } = await readPage(chain, node, subject, { cursor: at, newestFirst, limit }, signal, callMs);
+      for (const entry of entries) if (spans(side(entry, false))) shown.set(cursorOf(entry.receipt), entry);
+      if (done || (count += entries.length) > most || !spans(placeOf((at = next)))) return;
+    }
+  }, signal);
+  if (shown.size === page.entries.length) return { ...page, confirmed };
+  const entries = [...shown.values()].sort((a, b) => compare(a.receipt, b.receipt)).slice(0, most);
+  const [end, cut] = [side(entries[entries.length - 1], true), shown.size > most];
+  const next = cut || compare(end, placeOf(page.next)) > 0 ? cursorOf(end) : page.next;
+  return { ...page, entries, next, done: page.done && !cut, oldestHeight: Math.min(page.oldestHeight, entries[0].receipt.height, end.height), confirmed };
 }
 
 /**

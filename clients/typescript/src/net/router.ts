@@ -1,6 +1,6 @@
 // Where a request goes, and when it goes somewhere else too.
 import { Refused, Unanswered, wellFormed } from "../errors.js";
-import type { Validator } from "../format/genesis.js";
+import { powerOf, type Validator } from "../format/genesis.js";
 import { ErrorCode } from "../gen/megablock/api/v1/error_pb.js";
 import type { Verifier } from "../verify/verifier.js";
 import { type Access, type Endpoint, explain, Node } from "./node.js";
@@ -84,6 +84,11 @@ export class Router {
 
   includesHonest(nodes: Iterable<Node>): boolean {
     return this.verifier.includesHonest(this.validatorsOf(nodes));
+  }
+
+  /** Whether over a third of the power is sure to answer, since less than a third is faulty. */
+  get isOwedAThird(): boolean {
+    return 3n * powerOf(this.validatorsOf(this.nodes)) > 2n * powerOf(this.verifier.charterAt(this.verifier.height).validators);
   }
 
   /** Has a node avoided if its failure calls for that. */

@@ -10,6 +10,8 @@ import { canonicalVote, decodeDecision, flagAbsent, flagCommit, rootOf, wrapped 
 export interface Certificate extends Manifest {
   /** When the height was proposed, in Unix milliseconds. `time`, which its transactions saw, is that of the height before. */
   headerTime: number;
+  /** The hash of the whole manifest. */
+  digest: Uint8Array;
   signers: string[];
   power: bigint;
   totalPower: bigint;
@@ -29,9 +31,14 @@ function inCommitOrder(charter: Charter): (Validator & { address: Uint8Array })[
 export const validatorsHash = (charter: Charter): Uint8Array =>
   rootOf(inCommitOrder(charter).map((v) => new Writer().raw(wrapped(wrapped(v.consensusKey))).u8(0x10).uint(v.power).done()));
 
+const split = (bytes: Uint8Array) => decode(bytes, (r) => (r.expect("C"), [r.bytes(), r.bytes()]));
+
+/** The `digest` that a certificate claims. */
+export const digestOf = (bytes: Uint8Array): Uint8Array => hash(split(bytes)[1]);
+
 /** Verifies a certificate by the validators that `charterAt` gives for its height. */
 export function verifyCertificate(bytes: Uint8Array, genesis: Uint8Array, charterAt: (height: number) => Charter): Certificate {
-  const [signedHeader, encoded] = decode(bytes, (r) => (r.expect("C"), [r.bytes(), r.bytes()]));
+  const [signedHeader, encoded] = split(bytes);
   wellFormed(encoded.length <= manifestBytes, "the manifest is too large");
   const manifest = decodeManifest(Uint8Array.from(encoded)); // a copy, since a view would keep the whole reply in memory
   const charter = charterAt(manifest.height);
@@ -54,5 +61,5 @@ export function verifyCertificate(bytes: Uint8Array, genesis: Uint8Array, charte
   });
   const [power, totalPower] = [powerOf(signers), powerOf(voters)];
   proven(3n * power > 2n * totalPower, `the certificate has only ${power} of ${totalPower} voting power`);
-  return { ...manifest, headerTime: header.time, signers: signers.map((v) => v.name), power, totalPower };
+  return { ...manifest, headerTime: header.time, digest: hash(encoded), signers: signers.map((v) => v.name), power, totalPower };
 }

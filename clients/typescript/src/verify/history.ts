@@ -66,7 +66,7 @@ export function placeOf(cursor: string): Place {
 }
 
 const startOf = (height: number): Place => ({ height, part: 0, ordered: 0, index: 0 });
-const order = (a: Place, b: Place) => a.height - b.height || a.part - b.part || a.ordered - b.ordered || a.index - b.index;
+export const order = (a: Place, b: Place) => a.height - b.height || a.part - b.part || a.ordered - b.ordered || a.index - b.index;
 
 /** Verifies that entries with verified receipts belong in a history, and lie in order between two cursors. */
 export function verifyPage(subject: Subject, entries: Entry[], from: string | undefined, page: { next: string; done: boolean; height: bigint }, newestFirst: boolean): void {

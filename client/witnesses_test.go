@@ -1,0 +1,66 @@
+package client_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/base/must"
+	ts "tidewater.example/megablock/internal/base/typescripttest"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+func TestOneNodeCannotLeaveAnEntryOutOfAHistory(t *testing.T) {
+	t.Parallel()
+	for name, forge := range map[string]func(*apiv1.GetHistoryResponse){
+		"all":       func(r *apiv1.GetHistoryResponse) { r.Entries = nil },
+		"the first": func(r *apiv1.GetHistoryResponse) { r.Entries = r.Entries[min(len(r.Entries), 1):] },
+		"the rest":  func(r *apiv1.GetHistoryResponse) { r.Entries, r.Done, r.Next = nil, true, fmt.Sprint(r.Height+1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := paidOnce(t)
+			for reference := range uint64(4) {
+				draft := format.Draft{Genesis: n.Genesis.Hash(), Expiry: n.Height() + 1, Legs: single.Legs, Sections: format.Sections{Reference: reference + 2}}
+				n.Offer(must.Get(draft.Sign(apitest.Key)))
+				n.pass(1)
+			}
+			n.corrupt(t, lie(forge))
+			for newestFirst, want := range map[bool]string{false: "0,0,0,0,1,2,3,4,5", true: "5,4,3,2,1,0,0,0,0"} { // Four votes name the payer.
+				var got []string
+				q := client.HistoryQuery{Subject: format.Subject{Account: payer}, NewestFirst: newestFirst, Limit: 2}
+				for done := false; !done; {
+					page := must.Get(n.client().History(t.Context(), q, client.ReadOptions{Route: fromFirst}))
+					for _, e := range page.Entries {
+						got = append(got, fmt.Sprint(e.Tx.Sections().Reference))
+					}
+					if done, q.Cursor = page.Done, page.Next; len(page.Entries) > q.Limit || page.Agreement != client.OfAThird {
+						t.Errorf("a page is %+v", page)
+					}
+				}
+				if strings.Join(got, ",") != want {
+					t.Errorf("the references are %v, want %s", got, want)
+				}
+				ts.Concludes(t, `^\[`+want+`\]`, n.Genesis, 0, ts.Question{"wholeHistory", payer[:], newestFirst, q.Limit})
+			}
+		})
+	}
+}
+
+func TestOneNodeCannotForgeAnAccountsCredit(t *testing.T) {
+	n := paidOnce(t)
+	n.forgeRow(t, func(row *format.Row) { row.Credit = 1 << 40 })
+	if row, _, err := n.client().Row(t.Context(), payer, client.ReadOptions{Route: fromFirst}); err != nil || row.Credit != 0 {
+		t.Errorf("the row is %+v, %v", row, err)
+	}
+}
+
+func TestOneNodeCannotShowANewClientThePast(t *testing.T) {
+	n := paidOnce(t)
+	n.corrupt(t, lie(func(r *apiv1.GetRootsRequest) { r.Height = 1 }))
+	if height := must.Get(n.defaultClient().Roots(t.Context(), client.ReadOptions{Route: fromFirst})).Manifest.Height; height != n.Height() {
+		t.Errorf("it reads height %d of %d", height, n.Height())
+	}
+}

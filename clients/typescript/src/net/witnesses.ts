@@ -1,0 +1,55 @@
+// Has further nodes confirm what has no proof.
+import { Refused, Unanswered } from "../errors.js";
+import type { Address } from "../format/values.js";
+import { callMs, type Chain } from "./chain.js";
+import { explain, type Node } from "./node.js";
+import type { Router } from "./router.js";
+
+const hedgeMs = 500;
+
+/**
+ * Asks nodes until those that have answered, with the source, hold over a third of the power, and then resolves with true.
+ * It settles for less once it has heard all that it can reach, since some may have pruned what only an archive keeps.
+ */
+export function vouch(router: Router, source: Node, ask: (node: Node) => Promise<void>, signal: AbortSignal): Promise<boolean> {
+  const avoided = (node: Node) => node.avoidedUntil > performance.now();
+  const unasked = router.nodes.filter((node) => node !== source).sort((a, b) => Number(avoided(a)) - Number(avoided(b)) || a.roundTripMs - b.roundTripMs || 0);
+  const [backing, heard, open] = [[source], [source], new Set<Node>()];
+  let cause: unknown;
+  let hedging: ReturnType<typeof setInterval> | undefined;
+  return new Promise<boolean>((resolve, reject) => {
+    const launch = () => {
+      const node = unasked.shift();
+      if (!node) return;
+      open.add(node);
+      ask(node).then(() => (backing.push(node), heard.push(node)), (error: unknown) => {
+        cause = explain(error);
+        if (cause instanceof Refused && cause.code === "PRUNED") heard.push(node);
+        else if (!signal.aborted) router.blame(node, cause);
+      }).finally(() => (open.delete(node), review()));
+    };
+    const review = () => {
+      const left = [...open, ...unasked];
+      if (router.includesHonest(backing)) return resolve(true);
+      if (left.every(avoided) && (router.includesHonest(heard) || !router.isOwedAThird)) return resolve(false);
+      if (left.length === 0 || signal.aborted) return reject(new Unanswered(`too few validators confirm the answer: ${String(cause)}`, { cause }));
+      while (unasked.length > 0 && !router.includesHonest([...backing, ...open])) launch();
+    };
+    hedging = setInterval(launch, hedgeMs);
+    review();
+  }).finally(() => clearInterval(hedging));
+}
+
+/** Whether an account has a row, by the word of over a third of the power, or of all that answer if the endpoints hold too little. */
+export function hasRow({ router, verifier }: Chain, account: Address, signal: AbortSignal): Promise<boolean> {
+  const sides: Node[][] = [[], []];
+  return new Promise((resolve, reject) => void Promise.allSettled(router.nodes.map(async (node) => {
+    const { row } = await node.api.getAccount({ account: account.hex, minHeight: BigInt(verifier.height) }, { signal, timeoutMs: callMs });
+    const side = sides[Math.sign(row.length)];
+    side.push(node);
+    if (router.includesHonest(side)) resolve(row.length > 0);
+  })).then(() => {
+    if (!router.isOwedAThird && sides.filter((side) => side.length > 0).length === 1) resolve(sides[1].length > 0);
+    reject(new Unanswered("too few validators agree on whether the account has a row"));
+  }));
+}
