@@ -13,11 +13,10 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
-	"tidewater.example/megablock/internal/node/config"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
-// The mint issues whatever it is asked for, with two decimals. Its second release has one more method.
+// The mint issues whatever it is asked for, with two decimals. Its second release has one more method, and its third another, and new rules.
 func init() {
 	if os.Getenv("MEGABLOCK_APPLICATION") != "mint" {
 		return
@@ -28,16 +27,19 @@ func init() {
 	if os.Getenv("MINT_IS_UPGRADED") != "" {
 		methods["strike"] = methods["issue"]
 	}
-	appkit.Main(appkit.App{Name: "mint", Schema: appkit.Schema{appkit.AssetDecimals(2)}, Run: methods.Run})
+	app := appkit.App{Name: "mint", Schema: appkit.Schema{appkit.AssetDecimals(2)}, Run: methods.Run}
+	if os.Getenv("MINT_HAS_RULES") != "" {
+		app.Rules = 2
+		methods["coin"] = appkit.Method(func(leg *appkit.Leg, c struct{ Cents uint64 }) error { leg.Give("mint-A", c.Cents); return nil })
+	}
+	appkit.Main(app)
 	os.Exit(0)
 }
 
 func TestAnIndexerAwaitsItsNodeAndAStatementHasTheIssuersDecimals(t *testing.T) {
 	n := NewNetworkOf(t, append(BuiltIn("ledger"), genesis.Application{Name: "mint"}), 1)
 	node, place := n.Nodes[0], filepath.Join(t.TempDir(), "books.db")
-	node.Configure(func(c *config.Config) {
-		c.Applications = map[string]config.Application{"mint": {Command: []string{Self(t)}}}
-	})
+	serveMint(node, Self(t))
 	flags := []string{"--home", string(node.Home), "--database", place, "--timeout", Patience.String()}
 
 	var output bytes.Buffer
@@ -65,9 +67,7 @@ func TestAnIndexerAwaitsItsNodeAndAStatementHasTheIssuersDecimals(t *testing.T) 
 
 	// Now only the home has the charter's schema.
 	StopCleanly(node)
-	node.Configure(func(c *config.Config) {
-		c.Applications = map[string]config.Application{"mint": {Command: []string{"env", "MINT_IS_UPGRADED=yes", Self(t)}}}
-	})
+	serveMint(node, "env", "MINT_IS_UPGRADED=yes", Self(t))
 	Start(node)
 	AwaitReady(node)
 	must.Get(n.Client.Submit(Patient(t), SignedBy(Alice, client.Leg("mint", "issue", format.Uint(25)), deposit)))
