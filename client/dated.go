@@ -34,6 +34,8 @@ func (c *Client) checkUpheld(certificate *Certificate) error {
 	return nil
 }
 
+var errUnconfirmed = errors.New("only past validators certify the reference's use")
+
 // checkDated demands the signatures of each entry that only past validators certify, since in a history the node chooses both the
 // height and the transaction. The fate of a reference also needs today's validators, unless its holder has tied it to its time.
 func (c *Client) checkDated(ctx context.Context, subject format.Subject, entries []Entry) error {
@@ -45,8 +47,7 @@ func (c *Client) checkDated(ctx context.Context, subject format.Subject, entries
 			return unverifiable("transaction %s has a wrong signature, or is of another network", e.ID)
 		}
 		if subject.Reference != 0 && !holderSignedExpiry(e.Tx) && c.weigh(ctx, e.Certificate, true) != upheld {
-			return fmt.Errorf("only past validators certify the reference's use at height %d, which too few of today's show: "+
-				"ask for the receipt of the ID that you sent", e.Height)
+			return fmt.Errorf("%w by transaction %s at height %d, which too few of today's show: if you trust that node, ask it for the receipt", errUnconfirmed, e.ID, e.Height)
 		}
 	}
 	return nil

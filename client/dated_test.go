@@ -123,6 +123,7 @@ type chronicler struct {
 	tx      *format.Tx
 	outcome format.Outcome
 	pruned  bool
+	used    bool // by the row
 }
 
 func (c chronicler) results() format.Results {
@@ -164,6 +165,14 @@ func (c chronicler) GetReceipts(ctx context.Context, _ *connect.Request[apiv1.Ge
 	page := must.Get(c.GetHistory(ctx, nil)).Msg
 	fate := &apiv1.Fate{Id: c.tx.ID.String(), State: apiv1.Fate_STATE_FINAL, Receipt: page.Entries[0].Receipt}
 	return connect.NewResponse(&apiv1.GetReceiptsResponse{Height: 500, Fates: []*apiv1.Fate{fate}, Certificates: page.Certificates}), nil
+}
+
+func (c chronicler) GetAccount(context.Context, *connect.Request[apiv1.GetAccountRequest]) (*connect.Response[apiv1.GetAccountResponse], error) {
+	row := format.Row{Account: format.AddressOf(newKey(0)), MaxRanges: format.DefaultRanges, Used: []format.Range{{Gap: 1, Length: 2}, {Gap: 5, Length: 1}}}
+	if c.used {
+		row.Used[1].Gap--
+	}
+	return connect.NewResponse(&apiv1.GetAccountResponse{Height: 500, Row: row.Append(nil)}), nil
 }
 
 func (c chronicler) serve(t *testing.T) string {
@@ -276,4 +285,16 @@ func TestAPastQuorumCannotForgeAHeightThatOthersKeep(t *testing.T) {
 		t.Errorf("got %+v, %v", fate, err)
 	}
 	ts.Concludes(t, honest.manifest(5, honest.results()).Root.String(), &g, 1, ts.Question{"roots", 5})
+}
+
+func TestAUseThatCannotBeShownIsNotCalledAbsent(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	d, holder := newDynasty(), format.AddressOf(newKey(0))
+	d.amend(100, 1)
+	g := *d.Genesis()
+	g.Validators = slices.Clone(g.Validators)
+	for i := range g.Validators {
+		g.Validators[i].API = chronicler{dynasty: d, used: true}.serve(t)
+	}
+	ts.Concludes(t, "^Unanswered: reference 7 is used", &g, 0, ts.Question{"reference", holder[:], 7})
 }

@@ -3,7 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -59,12 +62,16 @@ func (c *Client) findUse(ctx context.Context, subject format.Subject, o ReadOpti
 	asking, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	var cursors sync.Map // by endpoint, so that a search which runs out of time goes on where it was
+	var unconfirmed atomic.Pointer[error]
 	heard := false
 	err := gather(asking, c, o, func(ctx context.Context, l *link) (*HistoryPage, error) {
 		for {
 			cursor, _ := cursors.LoadOrStore(l, format.Cursor{})
 			q := HistoryQuery{Subject: subject, Cursor: cursor.(format.Cursor), NewestFirst: true, Limit: 1}
 			page, err := c.askHistory(q, false, o)(ctx, l)
+			if errors.Is(err, errUnconfirmed) {
+				unconfirmed.Store(&err)
+			}
 			if err != nil || page.Done || len(page.Entries) > 0 {
 				return page, err
 			}
@@ -85,6 +92,9 @@ func (c *Client) findUse(ctx context.Context, subject format.Subject, o ReadOpti
 		}
 		return fate.Entry != nil
 	})
+	if why := unconfirmed.Load(); why != nil && fate.Entry == nil {
+		return fmt.Errorf("%w: %w", ErrGaveUp, *why)
+	}
 	if fate.Entry != nil || heard && ctx.Err() == nil {
 		return nil
 	}

@@ -64,3 +64,11 @@ func TestOneNodeCannotShowANewClientThePast(t *testing.T) {
 		t.Errorf("it reads height %d of %d", height, n.Height())
 	}
 }
+
+func TestTypeScriptFindsAReferenceThatALegHasRejected(t *testing.T) {
+	t.Parallel()
+	n, give := paidOnce(t), client.NodeLeg("give", payer.Value(), format.Uint(1<<40))
+	n.Offer(must.Get(format.Draft{Genesis: n.Genesis.Hash(), Expiry: n.Height() + 1, Legs: []format.Leg{give}, Sections: format.Sections{Reference: 2}}.Sign(apitest.Key)))
+	n.pass(1)
+	ts.Concludes(t, `^"rejected"`, n.Genesis, 0, ts.Question{"reference", payer[:], 2})
+}

@@ -86,7 +86,7 @@ func TestARepeatedPaymentHasTheStatusOfTheFirst(t *testing.T) {
 	d := newDesk(t)
 	first := idSent(d.want(0, "applied", pay+"--reference 1 notes write a b"))
 	second := idSent(d.want(0, first, pay+"--reference 1 notes write a b"))
-	d.want(0, first, "receipt --timeout 10m "+second)
+	d.want(64, first, "receipt --timeout 10m "+second) // A payee who credits by ID must not credit this one too.
 	d.want(64, "other legs", pay+"--reference 1 notes write a c")
 	d.want(64, "another memo", pay+"--reference 1 --memo more notes write a b")
 

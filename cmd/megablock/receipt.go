@@ -44,7 +44,8 @@ func (c *cli) receiptCommand() *cobra.Command {
 		Use:   "receipt ID",
 		Short: "Find out what has become of a transaction",
 		Long: `Like tx, it exits with status 0 if the transaction applied, 1 if it never will, 3 if that is not known, and 64 for a mistake in the command.
-An ID names one signing. For a payment with a reference, which may have several, ask 'megablock reference'.`,
+An ID names one signing. For a payment with a reference, which may have several, ask 'megablock reference'.
+A signing that has left its reference to another never gives 0: it gives 64 if that has applied, 1 if it was rejected, and otherwise 3.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, s *session, args []string) (view, error) {
 		var id format.ID
@@ -64,7 +65,11 @@ An ID names one signing. For a payment with a reference, which may have several,
 			fate.Certain = proven
 		}
 		if fate.State == client.Final {
-			return s.conclude(ctx, fate.Receipt, s.explain(ctx, fate.Receipt, nil))
+			v, err := s.conclude(ctx, fate.Receipt, s.explain(ctx, fate.Receipt, nil))
+			if err == nil && fate.Receipt.Outcome.Status != format.Applied {
+				err = withStatus(exitUsage, errors.New("this copy changed nothing, and another has made the payment: count that one alone, and do not pay anew"))
+			}
+			return v, err
 		}
 		v := fateView{ID: id, Status: fate.State.String(), Height: fate.Height, Certain: fate.Certain, Proven: proven}
 		switch {

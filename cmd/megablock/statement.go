@@ -214,7 +214,7 @@ func (c timedChain) unitOf(ctx context.Context, asset string) (unit, error) {
 	case err != nil:
 		return unit{name: "units of " + asset}, fmt.Errorf("%s is in its smallest unit, since the schema of %s cannot be fetched: %w", asset, issuer, err)
 	case found == nil:
-		return unit{name: asset}, nil
+		return unit{name: "units of " + asset}, fmt.Errorf("%s is in its smallest unit, since a node says that %s has no schema, and no charter in force names one", asset, issuer)
 	case found.Certificate == nil:
 		return unit{asset, found.AssetDecimals}, fmt.Errorf("the decimals of %s are one node's word: no charter in force has them", asset)
 	default:

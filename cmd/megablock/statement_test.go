@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,4 +41,13 @@ func TestAStatementOutlastsTheTimeoutButNotADiagnosis(t *testing.T) {
 			stop()
 		}
 	})
+}
+
+func TestAnAssetWithoutASchemaHasNoProvenUnit(t *testing.T) {
+	s, err := openSession(newDeskOf(t, 1).home, dialFlags{})
+	succeed(t, err)
+	defer s.Close()
+	if u, err := (timedChain{s, 10 * time.Minute}).unitOf(t.Context(), "sink-A"); err == nil || !strings.Contains(err.Error(), "has no schema") || u.name != "units of sink-A" {
+		t.Errorf("got %+v, %v", u, err)
+	}
 }

@@ -133,6 +133,7 @@ func TestThePageDrawsWhatItCallsVerifiedFromTheProof(t *testing.T) {
 		{"/#/account/" + Payee.String(), "1.25 USD", "a great many USD"},
 		{payment, "invoice 17", "invoice 18"},
 		{viewOf(client.Leg("ledger", "long", format.Text(strings.Repeat("a", 390)), format.Uint(1234567890))), "1234567890", ""},
+		{viewOf(client.Leg("ledger", "latin", format.Text("M\xfcller"), format.Uint(987654321))), "987654321", ""},
 		{viewOf(client.Leg("ledger", "bell", format.Text("\a"))), `\u0007`, ""},
 		{viewOf(format.Leg{App: "ledger", Call: []byte("hello")}), "0x68656c6c6f", ""},
 	} {

@@ -3,6 +3,7 @@ import { Lapsed, proven, Unanswered, wellFormed } from "./errors.js";
 import { empty, equal, hash, hex, unhex, utf8 } from "./format/bytes.js";
 import type { Charter, Genesis } from "./format/genesis.js";
 import { chargeOf, openingsOf, priceOf, rowsNeeded } from "./format/price.js";
+import { hasUsed } from "./format/row.js";
 import { type Body, decodeTransaction, expiryOf, type SignedTransaction } from "./format/transaction.js";
 import type { Address } from "./format/values.js";
 import type { SubBlock } from "./gen/megablock/api/v1/api_pb.js";
@@ -13,12 +14,12 @@ import type { Access, Endpoint, Node } from "./net/node.js";
 import { type Limits, NotYet, Router } from "./net/router.js";
 import { Sender } from "./net/sender.js";
 import { after, sleep } from "./net/timers.js";
-import { hasRow } from "./net/witnesses.js";
+import { testRow } from "./net/witnesses.js";
 import { ReferenceTurns, SharedSigning } from "./queues.js";
 import type { Query, Row, Schema } from "./schema.js";
 import { bodyFor, draft, signTogether, type Transaction } from "./signing.js";
 import type { Certificate } from "./verify/certificate.js";
-import { type Entry, placeOf, type Subject } from "./verify/history.js";
+import { type Entry, isLegsRejection, placeOf, type Subject } from "./verify/history.js";
 import { type Megablock, verifyMegablock, verifyOrdered } from "./verify/megablock.js";
 import { verifyRead } from "./verify/state.js";
 import { type Receipt, Verifier } from "./verify/verifier.js";
@@ -32,6 +33,7 @@ const megablockHedgeMs = 5000;
 const leastPageBytes = 64 << 20;
 const submitMs = 180_000;
 const mostSignings = 20;
+const searchedPages = 10;
 const mostKeys = 256;
 const mostKeyBytes = 16 << 10;
 /** A node waits this long for a history's next entry. */
@@ -113,7 +115,7 @@ export class Client {
   }
 
   async #countRowless(accounts: Address[], limits: Limits): Promise<bigint> {
-    const rows = await Promise.all(accounts.map((account) => this.#persist((signal) => hasRow(this.#chain, account, signal), limits)));
+    const rows = await Promise.all(accounts.map((account) => this.#persist((signal) => testRow(this.#chain, account, (row) => row.length > 0, signal), limits)));
     return BigInt(rows.filter((has) => !has).length);
   }
 
@@ -297,11 +299,25 @@ export class Client {
     }
   }
 
-  /** The transaction that used a reference of an account. That there is none is the word of over a third of the power, about the heights that they keep. */
+  /** The transaction that used a reference of an account. That there is none is the word of over a third of the power, and one that is used but not found throws `Unanswered`. */
   async reference(account: Address, reference: bigint, limits: Limits = {}): Promise<Entry | undefined> {
     wellFormed(reference > 0n, "a reference is not zero");
     await this.#refresh(limits);
-    return this.#persist((signal) => findNewest(this.#chain, { account, reference }, signal), limits);
+    const find = () => this.#persist((signal) => findNewest(this.#chain, { account, reference }, signal), limits);
+    const found = await find();
+    if (found || !(await this.#persist((signal) => testRow(this.#chain, account, (row) => hasUsed(row, reference), signal), limits))) return found;
+    await this.sync(limits); // It may just have been used.
+    return (await find()) ?? (await this.#findRejection(account, reference, limits))
+      ?? Promise.reject(new Unanswered(`reference ${reference} is used, by a transaction that waits, is pruned, or was rejected with a code of ordering`));
+  }
+
+  /** Before charter format 3, only the account's history has what a node leg has rejected with a code of ordering. */
+  async #findRejection(account: Address, reference: bigint, limits: Limits): Promise<Entry | undefined> {
+    for (let pages = 0, page: Page | undefined; pages < searchedPages && !page?.done; pages++) {
+      page = await this.history({ account }, { ...limits, cursor: page?.next, newestFirst: true, limit: 200 });
+      const entry = page.entries.find((entry) => isLegsRejection(account, reference, entry) && !this.#verifier.isDated(entry.receipt.certificate));
+      if (entry) return entry;
+    }
   }
 
   /** Ends all calls and connections. */

@@ -83,7 +83,7 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
   history: (account: string, cursor: string) => client().history({ account: new Address(bytes(account)) }, { cursor }),
   wholeHistory: async (account: string, newestFirst: boolean, limit: number, c: Client = client()) => {
     const references = [];
-    for (let page; !page?.done; references.push(...page.entries.map((entry) => Number(entry.transaction.reference)))) {
+    for (let page; !page?.done; references.push(...page.entries.map((entry) => Number(entry.transaction.reference ?? 0)))) {
       page = await c.history({ account: new Address(bytes(account)) }, { cursor: page?.next, newestFirst, limit, ...patient });
     }
     return references;

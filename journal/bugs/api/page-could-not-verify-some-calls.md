@@ -9,3 +9,5 @@ It said "Not verified" of a call of over 400 characters, and "False" of printabl
 **Fix.** It draws the call from the proven bytes, and compares only spellings that it can read.
 
 **Test.** `TestThePageDrawsWhatItCallsVerifiedFromTheProof`.
+
+A model-run test of the connectors at 35f00689 found that a text which is not UTF-8 still had an honest node called false (edges-7). The two sides replace such bytes differently, so the page no longer compares them. It draws the proven ones, as before.

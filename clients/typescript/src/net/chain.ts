@@ -94,8 +94,8 @@ export class Chain {
     if (!this.verifier.isDated(certificate)) return;
     verifySignatures(transaction, this.verifier.genesis.hash);
     if (ofReference && !holderSignedExpiry(transaction.body) && (await this.#weigh(certificate, this.router.withAllValidators, signal)) !== "upheld") {
-      throw new Unanswered(`only past validators certify the reference's use at height ${certificate.height}, which too few of today's show: `
-        + "ask for the receipt of the ID that you sent");
+      throw new Unanswered(`only past validators certify the reference's use by transaction ${transaction.id} at height ${certificate.height}, which too few of today's show: `
+        + "if you trust that node, ask it for the receipt");
     }
   }
 

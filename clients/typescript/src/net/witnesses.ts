@@ -40,16 +40,16 @@ export function vouch(router: Router, source: Node, ask: (node: Node) => Promise
   }).finally(() => clearInterval(hedging));
 }
 
-/** Whether an account has a row, by the word of over a third of the power, or of all that answer if the endpoints hold too little. */
-export function hasRow({ router, verifier }: Chain, account: Address, signal: AbortSignal): Promise<boolean> {
+/** Whether an account's encoded row, which is empty if it has none, passes a test: by the word of over a third of the power, or of all that answer if the endpoints hold too little. */
+export function testRow({ router, verifier }: Chain, account: Address, test: (row: Uint8Array) => boolean, signal: AbortSignal): Promise<boolean> {
   const sides: Node[][] = [[], []];
   return new Promise((resolve, reject) => void Promise.allSettled(router.nodes.map(async (node) => {
     const { row } = await node.api.getAccount({ account: account.hex, minHeight: BigInt(verifier.height) }, { signal, timeoutMs: callMs });
-    const side = sides[Math.sign(row.length)];
+    const side = sides[Number(test(row))];
     side.push(node);
-    if (router.includesHonest(side)) resolve(row.length > 0);
+    if (router.includesHonest(side)) resolve(side === sides[1]);
   })).then(() => {
     if (!router.isOwedAThird && sides.filter((side) => side.length > 0).length === 1) resolve(sides[1].length > 0);
-    reject(new Unanswered("too few validators agree on whether the account has a row"));
+    reject(new Unanswered("too few validators agree on the account's row"));
   }));
 }

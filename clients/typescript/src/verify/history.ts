@@ -22,6 +22,17 @@ const orderingCodes = [
   "untimely", "table_full", "no_credit", "stale_reference", "duplicate",
 ];
 
+/** Only a node leg gives reasons that begin so, and so only after the reference is used. */
+const legReasons = [
+  "the giver has ", "a row costs ", "only the council ", "only an operator ", "only a validator's ", "the council is an account",
+  "council is an address", "the operator has changed ", "the network has no such application", "no such field or value", "under rules 0 an application",
+];
+
+/** Whether an entry has used a reference, and was then rejected by a node leg with a code that ordering gives too. */
+export const isLegsRejection = (account: Address, reference: bigint, { transaction: t, receipt: { outcome } }: Entry): boolean =>
+  t.reference === reference && account.equals(t.parties[0]?.account ?? t.sender) && !t.legs[0].application
+  && outcome.status === "rejected" && legReasons.some((start) => outcome.reason.startsWith(start));
+
 /** A leg's call as it ran. */
 function fed({ call, feeds = [] }: Leg, outputs: Output[]): Uint8Array {
   const rest = feeds.flatMap(({ offset, from }, i) => [outputs.at(from.leg)?.values.at(from.value) ?? empty, call.subarray(offset, feeds[i + 1]?.offset)]);

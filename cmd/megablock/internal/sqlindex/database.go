@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"database/sql"
+	"database/sql/driver"
 	"errors"
 	"fmt"
 	"strings"
@@ -25,6 +26,8 @@ type dialect interface {
 	check(ctx context.Context, db *sql.DB) error
 	// passes reports whether an error may be that of an outage.
 	passes(err error) bool
+	// limit has the server end a transaction that stands still for so long, since it may never hear that the connection is lost.
+	limit(ctx context.Context, tx *sql.Tx, patience time.Duration) error
 	// insert adds rows within a transaction on conn.
 	insert(ctx context.Context, conn *sql.Conn, tx *sql.Tx, t table, rows [][]any) error
 }
@@ -54,7 +57,7 @@ func Open(place string, genesis format.Hash, create bool) (d *Database, err erro
 		d.db, err = openSQLite(place, create)
 	case scheme == "postgres" || scheme == "postgresql":
 		d.dialect = postgres{}
-		d.db, err = openPostgres(place)
+		d.db, err = openPostgres(place, create)
 	default:
 		err = fmt.Errorf("want a file's name or a postgres:// URL, not %s://", scheme)
 	}
@@ -145,17 +148,27 @@ func (d *Database) write(ctx context.Context, b *batch) error {
 	})
 }
 
-func (d *Database) transact(ctx context.Context, work func(*sql.Conn, *sql.Tx) error) error {
+func (d *Database) transact(ctx context.Context, work func(*sql.Conn, *sql.Tx) error) (err error) {
 	conn, err := d.db.Conn(ctx)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
+	defer func() {
+		if err != nil { // The next connection may lead to a server that can write.
+			_ = conn.Raw(func(any) error { return driver.ErrBadConn })
+		}
+	}()
 	tx, err := conn.BeginTx(ctx, nil)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = tx.Rollback() }() // which does nothing after a commit
+	if deadline, ok := ctx.Deadline(); ok {
+		if err := d.dialect.limit(ctx, tx, max(time.Until(deadline), 0)+time.Second); err != nil {
+			return err
+		}
+	}
 	if err := work(conn, tx); err != nil {
 		return err
 	}

@@ -147,6 +147,8 @@ func (x *indexer) commit(ctx context.Context, b *batch) error {
 	progress, err := x.Progress(ctx)
 	if err != nil {
 		return err
+	} else if x.sent == 0 && progress.Last >= b.first { // The last commit of an earlier run may have been under way.
+		x.sent = progress.Last
 	} else if progress.Last > max(x.sent, b.first-1) {
 		return fatal{errOvertaken}
 	}

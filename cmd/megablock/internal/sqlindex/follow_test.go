@@ -247,3 +247,17 @@ func TestAnIndexerLeavesAFrozenWriteAndAwaitsASlowOne(t *testing.T) {
 		}
 	})
 }
+
+func TestAnIndexerGoesOnAfterItsPredecessorsLateCommit(t *testing.T) {
+	inFakeTime(t, func(t *testing.T, d *Database, follow func(Chain, format.Height) error) {
+		chain := new(deskChain)
+		chain.before = func(format.Height) error {
+			chain.before = nil
+			return follow(new(deskChain), 2)
+		}
+		if err := follow(chain, 6); err != nil {
+			t.Error(err)
+		}
+		wantCell(t, d, "SELECT count(*) FROM legs", "6")
+	})
+}

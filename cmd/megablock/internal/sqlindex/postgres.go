@@ -5,8 +5,10 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -15,13 +17,16 @@ import (
 
 type postgres struct{}
 
-func openPostgres(url string) (*sql.DB, error) {
+func openPostgres(url string, writes bool) (*sql.DB, error) {
 	config, err := pgx.ParseConfig(url)
 	if err != nil {
 		return nil, err
 	}
 	config.RuntimeParams["client_encoding"] = "UTF8"    // whatever the role's or the database's default is
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec // A named statement would outlive its transaction, and so clash behind a pooler.
+	if writes && config.ValidateConnect == nil { // Among several hosts, it takes the primary.
+		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
+	}
 	return stdlib.OpenDB(*config), nil
 }
 
@@ -44,6 +49,12 @@ func (postgres) check(ctx context.Context, db *sql.DB) error {
 func (postgres) passes(err error) bool {
 	said, ok := errors.AsType[*pgconn.PgError](err)
 	return !ok || slices.ContainsFunc([]string{"08", "53", "57"}, func(class string) bool { return strings.HasPrefix(said.Code, class) })
+}
+
+// limit sets nothing that outlasts the transaction, which a pooler would hand on.
+func (postgres) limit(ctx context.Context, tx *sql.Tx, patience time.Duration) error {
+	_, err := tx.ExecContext(ctx, fmt.Sprintf("SET LOCAL idle_in_transaction_session_timeout = %d; SET LOCAL statement_timeout = %[1]d", min(patience.Milliseconds(), math.MaxInt32)))
+	return err
 }
 
 func (postgres) create(t table) string {

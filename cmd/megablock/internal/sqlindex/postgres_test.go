@@ -2,6 +2,7 @@ package sqlindex
 
 import (
 	"context"
+	"database/sql"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -101,4 +102,38 @@ func TestAnIndexerGoesOnWithAStandbyThatLacksItsLastCommits(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantCell(t, d, "SELECT count(*) FROM legs", "6")
+}
+
+func TestAnIndexerLeavesAConnectionThatCannotWrite(t *testing.T) {
+	t.Parallel()
+	slowtest.SkipIfShort(t)
+	d := create(t, pgtest.Start(t).URL)
+	must.Get(d.db.Exec("SET default_transaction_read_only = on")) // as on a standby
+	if d.write(t.Context(), batchOf(1)) == nil {
+		t.Fatal("the connection is not read-only")
+	}
+	if err := d.write(t.Context(), batchOf(1)); err != nil {
+		t.Error(err)
+	}
+}
+
+// The server hears no more of the first write, and must end it by itself.
+func TestAWriteThatIsCutOffDoesNotLockTheNextOut(t *testing.T) {
+	t.Parallel()
+	slowtest.SkipIfShort(t)
+	d := create(t, pgtest.Start(t).URL)
+	lost := must.Get(d.db.Begin())
+	defer func() { _ = lost.Rollback() }()
+	must.Get(lost.Exec("UPDATE progress SET height = 1"))
+	must.Do(d.dialect.limit(t.Context(), lost, time.Second))
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+	defer cancel()
+	must.Do(d.write(ctx, batchOf(1)))
+	must.Do(d.transact(ctx, func(_ *sql.Conn, tx *sql.Tx) error {
+		var limit string
+		if must.Do(tx.QueryRow("SHOW idle_in_transaction_session_timeout").Scan(&limit)); limit == "0" {
+			t.Error("a write has no limit on the server")
+		}
+		return nil
+	}))
 }

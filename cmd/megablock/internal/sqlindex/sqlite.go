@@ -77,3 +77,5 @@ func (sqlite) insert(ctx context.Context, _ *sql.Conn, tx *sql.Tx, t table, rows
 	}
 	return nil
 }
+
+func (sqlite) limit(context.Context, *sql.Tx, time.Duration) error { return nil }

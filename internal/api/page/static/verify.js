@@ -47,11 +47,12 @@ export const verifyHeight = m => verdict(async ({sdk, client}) => {
 const printable = text => text.replace(/[\p{C}\p{Zl}\p{Zp}]/gu, c => `\\u${c.codePointAt(0).toString(16).padStart(4, '0')}`);
 
 // sameCall pairs two spellings of a call, which are the same if they have the same encoding. It only serves to name a liar,
-// since the proven one is shown in the end. So it passes over what the node has cut short, or quoted in a way of its own.
+// since the proven one is shown in the end. So it passes over what the node has cut short, or quoted in a way of its own,
+// as it does a text that is not UTF-8.
 function sameCall(sdk, shown, proven) {
   const respell = text => text.match(/"(?:[^"\\]|\\.)*"|\S+/g)?.map(word => sdk.showValue(sdk.parseCall(`_ ${word}`).values[0])).join(' ');
   try {
-    return shown.endsWith('…') || /^0x\w*$/.test(proven) ? [] : [respell(shown), respell(proven)];
+    return shown.endsWith('…') || /^0x\w*$|\uFFFD/.test(proven) ? [] : [respell(shown), respell(proven)];
   } catch {
     return [];
   }
