@@ -24,7 +24,7 @@ func openPostgres(url string, writes bool) (*sql.DB, error) {
 	}
 	config.RuntimeParams["client_encoding"] = "UTF8"    // whatever the role's or the database's default is
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec // A named statement would outlive its transaction, and so clash behind a pooler.
-	if writes && config.ValidateConnect == nil { // Among several hosts, it takes the primary.
+	if writes && config.ValidateConnect == nil {        // Among several hosts, it takes the primary.
 		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
 	}
 	return stdlib.OpenDB(*config), nil
