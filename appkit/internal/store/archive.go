@@ -40,6 +40,7 @@ type archive struct {
 	sequence pebblefs.Sequence
 	fs       vfs.FS
 	dir      string
+	halt     func(error)
 
 	mu sync.RWMutex // keeps readers from a closed database
 	db *pebble.DB
@@ -55,9 +56,14 @@ func openArchive(o Options) (*archive, error) {
 		o.halt(err)
 		o.Log.Error("the archive's disk has failed", "error", err)
 	}}
+	options.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {} // Whoever has met it halts.
+	options.EventListener.CompactionEnd = func(info pebble.CompactionInfo) { noteSuspect(o, info.Err) }
 	dir := archiveDir(o)
-	a := &archive{fs: o.FS, dir: dir}
-	err := pebblefs.CheckWhole(dir, options)
+	a := &archive{fs: o.FS, dir: dir, halt: o.halt}
+	err := checkSuspect(o, options)
+	if err == nil {
+		err = pebblefs.CheckWhole(dir, options)
+	}
 	if err == nil {
 		a.db, err = pebblefs.Open(dir, options, o.halt) // Pebble panics if it fails to change logs.
 	}
@@ -223,6 +229,9 @@ func (a *archive) get(key []byte) ([]byte, error) {
 		return nil, errClosed
 	}
 	value, closer, err := a.db.Get(key)
+	if pebble.IsCorruptionError(err) {
+		a.halt(err)
+	}
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/internal/base/disktest"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -65,13 +64,12 @@ func TestADamagedArchiveIsToldToUseItsBackup(t *testing.T) {
 }
 
 func TestAnArchiveThatCrashesOnADamagedTablePilesUpNoFiles(t *testing.T) {
-	bug := knownbug.Expect(t, "each start of an archive's application that has a damaged table leaves more tables")
 	disk := damagedArchive(t)
 	for start := range 100 {
 		_ = runUntilDamage(t, disk)
 		disk = disktest.Clone(disk)
 		if tables := len(archiveTables(disk)); tables > 10 {
-			bug.Errorf("there are %d tables after %d starts", tables, start+1)
+			t.Errorf("there are %d tables after %d starts", tables, start+1)
 			return
 		}
 	}

@@ -92,7 +92,7 @@ func (d *disk) scan(prefix byte, yield func(key, value []byte) error) error {
 	return errors.Join(err, it.Close())
 }
 
-// loadLog reads the list of the segments, which lead to the saved state.
+// loadLog reads the list of the segments that lead to the saved state without a gap.
 func (d *disk) loadLog(saved state) error {
 	var segments []*segment
 	err := d.scan(segmentPrefix, func(_, value []byte) error {
@@ -103,7 +103,11 @@ func (d *disk) loadLog(saved state) error {
 	if err != nil {
 		return explain(err)
 	}
-	if d.log.set(segments, saved); segments != nil {
+	first := len(segments)
+	for to := saved.height; first > 0 && segments[first-1].to == to; to = segments[first].from() {
+		first--
+	}
+	if d.log.set(segments[first:], saved); first < len(segments) {
 		return nil
 	}
 	return d.convertUndos(saved)

@@ -6,8 +6,8 @@
 
 **Cause.** Each start writes to the archive's log, and the next one makes tables of that. The compaction that would merge them meets the damage, and ends the process.
 
-**Fix.** Only of the advice. It now says that an archive may not get its past states back, and to keep what is moved and use a backup.
+**Fix.** The advice now says that an archive may not get its past states back, and to keep what is moved and use a backup.
 
-**Open.** The files still pile up, and nothing is lost by that. No fix was built. To read every table at each start would take as long as the archive is large, and a mark that bars further starts would keep an application down after a read that failed only once.
+The table that a compaction finds damaged is noted, and each start reads that one before it opens the archive. To read every table at each start would take as long as the archive is large, and a mark that bars further starts would keep an application down after a read that failed only once.
 
-**Tests.** `TestADamagedArchiveIsToldToUseItsBackup`. `TestAnArchiveThatCrashesOnADamagedTablePilesUpNoFiles` is expected to fail.
+**Tests.** `TestADamagedArchiveIsToldToUseItsBackup`, `TestAnArchiveThatCrashesOnADamagedTablePilesUpNoFiles`.
