@@ -99,3 +99,35 @@ func TestANamedQueryFromBeforeAnUpgradeIsAnswered(t *testing.T) {
 		bug.Errorf("%v", err)
 	}
 }
+
+// wantStart tells fail if an adapter does not start.
+func wantStart(t *testing.T, config Config, fail func(string, ...any)) {
+	if a, err := Open(t.Context(), config); err != nil {
+		fail("it does not start")
+	} else {
+		check(t, a.Close())
+	}
+}
+
+func TestALateSaverWithoutSnapshotsStartsAfterAnUpgrade(t *testing.T) {
+	bug := knownbug.Expect(t, "an ABCI application that saves late stays down after an upgrade, unless peers serve a snapshot")
+	p, dir := snapshotting(4), shortDir(t)
+	p.settings = `{}`
+	r := p.start(t, dir)
+	r.advance(5)
+	check(t, r.close())
+	config := p.faultyOn("height=").config(dir)
+	config.Rules = 1
+	wantStart(t, config, bug.Errorf)
+}
+
+func TestAnArchivesOldApplicationThatLosesItsFilesReturnsByItself(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	bug := knownbug.Expect(t, "an archive's ABCI application that is older than its journal stays down if it loses its files")
+	r, _ := startOld(t, savingEvery(1), shortDir(t))
+	check(t, errors.Join(r.close(), os.RemoveAll(r.stateDir())))
+	config := r.config
+	config.Archive = true
+	wantStart(t, config, bug.Errorf)
+}
