@@ -54,10 +54,9 @@ func (w *world) couldHideAQuorum(silent int64) bool {
 }
 
 // mayRecoverUnattended reports whether a key may have barred some rounds by itself, as it does after
-// a reboot beside a silent validator that is small enough. Its record is never lost by that.
+// a reboot. Its record is never lost by that.
 func (n *node) mayRecoverUnattended(record *signer.Record) bool {
-	small := func(other *node) bool { return other != n && !n.couldHideAQuorum(other.power) }
-	return n.rebooted && !record.Lost && record.Recovering == record.Unattended && slices.ContainsFunc(n.validators(), small)
+	return n.rebooted && !record.Lost && record.Recovering == record.Unattended
 }
 
 func (w *world) listedFollowers() (listed []mesh.Follower) {

@@ -12,7 +12,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
@@ -201,7 +200,11 @@ func TestAnEarlierReleaseIsStillGreeted(t *testing.T) {
 			if must.Get(wire.ParseAsk(request)).Machine {
 				return nil, mesh.RemoteError("malformed encoding: 1 bytes left over")
 			}
-			return wire.Answer{Vouches: true}.Append(nil), nil
+			answer := wire.Answer{Vouches: true}
+			if record := a.seats[0].voter.signer.Record(); record.Recovering {
+				answer.Votes = []wire.Vote{{Validator: 1, Statement: resign(a.roster, 1, signer.Statement{Position: lastBarred(record), Time: 1})}}
+			}
+			return answer.Append(nil), nil
 		})
 		if a.reboot(0); !a.within(time.Second, func() bool { return a.seats[0].Status().Voting }) {
 			t.Error(a.seats[0].Status().Reason)
@@ -241,30 +244,29 @@ func TestAPeerThatTakesAValidatorForAFollowerDoesNotTestify(t *testing.T) {
 	})
 }
 
+// Nobody dials the clean machine before its keys start, and the old one is no witness for it.
 func TestRebootsAtTheLastHeightBeforeAMoveNeedNoOperator(t *testing.T) {
-	bug := knownbug.Expect(t, "nobody dials the clean machine before its keys start, and the old one is no witness for it")
 	const moved = 3
-	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
-		a.announceKeys(moved)
-		s, release := a.seats[0], a.holdLastHeight()
-		a.start(0, 1, 2, moved)
-		must.Get(s.Await(t.Context(), keyChange-2))
-		time.Sleep(time.Second)
-		a.stop(0, 1)
-		release()
-		if a.reboot(0, 1); a.advancesWithin(2 * witnessPatience) {
-			return
-		}
-		bug.Errorf("the chain stands")
-		if reason := s.Status().Reason; !strings.Contains(reason, "recover-signer --gone "+a.genesis.Validators[moved].Name) {
-			t.Errorf("it says: %s", reason)
-		}
-		for i := range 2 {
-			a.stop(i)
-			check(t, signer.Recover(a.seats[i].fs, "signer", []int{moved}))
-		}
-		if a.start(0, 1); !a.advancesWithin(time.Minute) {
-			t.Errorf("after that command it says: %s", s.Status().Reason)
-		}
-	})
+	for name, c := range map[string]struct{ rebooted, killed []int }{
+		"two reboots": {[]int{0, 1}, nil}, "two reboots and a kill": {[]int{0, 1}, []int{2}}, "a blackout": {[]int{0, 1, 2, moved}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+				clean := a.announceMove(moved)
+				s, release := a.seats[0], a.holdLastHeight()
+				a.start(0, 1, 2, moved)
+				must.Get(s.Await(t.Context(), keyChange-2))
+				time.Sleep(time.Second)
+				a.stop(slices.Concat(c.rebooted, c.killed)...)
+				release()
+				a.start(c.killed...)
+				if a.reboot(c.rebooted...); !a.decidesWithin(witnessPatience+5*time.Second, keyChange-1, 0, 1, 2) {
+					t.Fatalf("the chain stands: %s", s.Status().Reason)
+				}
+				if a.moveTo(moved, clean); !a.advancesWithin(5*time.Second) || len(a.twice) > 0 {
+					t.Errorf("the next era does not begin (%s), or a key has signed twice (%v)", s.Status().Reason, a.twice)
+				}
+			})
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
@@ -13,13 +14,17 @@ import (
 )
 
 // This file is about a start without a [Memo], as after a reboot. The whole disk may then have been rolled
-// back, so the key signs only where the [greeting] is settled: all have answered, or the chain has left
-// behind every height at which it may have signed. If the chain needs the key while some are silent, the key
-// recovers by itself. If those hold over a sixth of the power, it waits for them or for its operator.
+// back, so the key signs only where the [greeting] is settled: the chain has left behind every height at which
+// it may have signed, or it has recovered by itself. If over a sixth of the power is silent or does not vote,
+// and the chain needs the key, it waits for them or for its operator.
 
 // unattendedLead is how far beyond a believed round a validator's own is believed by a recovery that
 // no operator watches. An honest key's opening lies three rounds beyond.
 const unattendedLead = 3
+
+// unattendedPatience is how long such a recovery waits before it believes one round more.
+// An honest key that reboots again and again opens two rounds further each time.
+const unattendedPatience = 2 * time.Second
 
 // hidesNoQuorum reports whether those who have not been heard are no quorum, even together with half of
 // all the power, which may be lying or rolled back. That takes about five sixths.
@@ -57,7 +62,9 @@ func (v *voter) credibleClaims(height format.Height) []int {
 		}
 	}
 	claims := claimedRounds(e.inbox.voters(height), nil)
-	limit := max(lastCredibleRound(claims, e.roster().sharedRound(func(validator int) int { return claims[validator] })), claims[v.self])
+	shared := e.roster().sharedRound(func(validator int) int { return claims[validator] })
+	lead := min(unattendedLead+int(e.greeting.sinceLastJoined()/unattendedPatience), maxRoundLead)
+	limit := max(lastCredibleRound(claims, shared), shared+lead, claims[v.self])
 	for validator, claim := range claims {
 		if !answered.Has(validator) || claim > limit {
 			claims[validator] = -1
@@ -87,7 +94,7 @@ func (r *roster) namesBut(condition func(validator int) bool) (names []string) {
 }
 
 // doubts reports whether the record may have been rolled back, for all that is known, and that matters at the open height.
-func (v *voter) doubts() bool { return !v.engine.greeting.settled(v.engine.Newest() + 1) }
+func (v *voter) doubts() bool { return !v.engine.greeting.permits(v.engine.Newest() + 1) }
 
 // heardSince returns whether a validator is this one, or has answered since it voted up to a position.
 func (v *voter) heardSince(since signer.Position) func(validator int) bool {
@@ -96,8 +103,8 @@ func (v *voter) heardSince(since signer.Position) func(validator int) bool {
 	}
 }
 
-// dispel ends the doubt, if enough has been heard. It begins a recovery only after [witnessPatience],
-// since that costs some rounds, and the silent may yet answer.
+// dispel ends the doubt, if enough has been heard. While some are silent it begins a recovery
+// only after [witnessPatience], since they may yet show more.
 func (v *voter) dispel() error {
 	e := v.engine
 	// A validator that helps the chain along and never answers must not keep this one out.
@@ -107,8 +114,9 @@ func (v *voter) dispel() error {
 	height := e.Newest() + 1
 	round, known := e.roster().lastQuorumRound(v.credibleClaims(height))
 	enough, _ := e.greeting.enoughTestified()
+	onlyHere := !enough && e.greeting.mayEndEra()
 	// An answer with a certificate shows no votes, and may have come just now.
-	if !enough || e.Newest() >= height {
+	if !enough && !onlyHere || e.Newest() >= height {
 		return nil
 	}
 	// The first answers count. Later ones show the openings of those who have rebooted
@@ -116,21 +124,30 @@ func (v *voter) dispel() error {
 	if known && v.reach.Height != height {
 		v.reach = signer.Position{Height: height, Round: round}
 	}
-	if v.reach.Height != height || !e.greeting.waitedOut() {
+	if v.reach.Height != height || !onlyHere && !e.greeting.allTestified() && !e.greeting.waitedOut() {
 		return nil
 	}
 	if err := v.saveNewest(); err != nil {
 		return err
 	}
-	err := v.signer.ResumeUnattended(height, barsAfter(v.reach.Round))
+	bars := barsAfter(v.reach.Round)
+	if onlyHere {
+		bars[1] = 0 // An opening there could contradict what the key has signed with the next roster.
+	}
+	err := v.signer.ResumeUnattended(height, bars)
 	if errors.Is(err, signer.ErrPast) || errors.Is(err, signer.ErrAbstaining) {
 		return nil // A later certificate is missing, or the record has been lost.
 	}
-	if err == nil {
-		e.greeting.forgoWitnesses()
-		e.log.Info("the chain needs this validator while others are silent, so it skips the rounds in which it may have signed before the reboot", "height", height)
+	if err != nil {
+		return err
 	}
-	return err
+	if onlyHere {
+		e.greeting.recoverOnlyAt(height)
+	} else {
+		e.greeting.forgoWitnesses()
+	}
+	e.log.Info("this validator skips the rounds in which it may have signed before the reboot", "height", height)
+	return nil
 }
 
 // passedOrForgot returns whether the second half of an unattended recovery is done with a validator.
@@ -173,7 +190,7 @@ func (r *roster) awaited(heard func(validator int) bool) []string {
 
 func whyRebooted(awaited []string) string {
 	return fmt.Sprintf("the machine has restarted, and without %s nothing rules out that its disk was rolled back. "+
-		"The key votes again once they are back, or the chain has gone on without it. If neither can happen, and this disk was not restored from an image, "+
+		"The key votes again once they are back and vote, or the chain has gone on without it. If neither can happen, and this disk was not restored from an image, "+
 		"stop the node, run 'megablock recover-signer %s' and start it", strings.Join(awaited, ", "), goneFlag(awaited))
 }
 

@@ -30,6 +30,10 @@ type strictRemote struct {
 
 func (r *strictRemote) Connected() bool { return !r.resting.Load() }
 
+func (r *strictRemote) SignOpening(s signer.Statement) (signer.Statement, error) {
+	return r.SignStatement(s)
+}
+
 func (r *strictRemote) SignStatement(s signer.Statement) (signer.Statement, error) {
 	if s.Height < format.Height(r.last.Load()) {
 		r.resting.Store(true)
@@ -89,6 +93,14 @@ func (a *arena) guard(i int) *guardedRemote {
 }
 
 func (r *guardedRemote) Connected() bool { return !r.away.Load() }
+
+func (r *guardedRemote) SignOpening(s signer.Statement) (signer.Statement, error) {
+	for ; ; s.Round += 2 {
+		if said, err := r.SignStatement(s); !errors.Is(err, signer.ErrRoundUsed) && said.IsOpening() {
+			return said, err
+		}
+	}
+}
 
 func (r *guardedRemote) SignStatement(s signer.Statement) (signer.Statement, error) {
 	r.mu.Lock()

@@ -49,7 +49,6 @@ func (a *arena) signsInRoundZero(validator int) bool {
 }
 
 func TestARolledBackKeyDoesNotSignAgainWhatNoWitnessShows(t *testing.T) {
-	bug := knownbug.Expect(t, "a key that is rolled back and rebooted goes by its record once all have answered")
 	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
 		victim := a.silentWitnesses()
 		image := a.seats[victim].fs.CrashClone(vfs.CrashCloneCfg{})
@@ -57,7 +56,7 @@ func TestARolledBackKeyDoesNotSignAgainWhatNoWitnessShows(t *testing.T) {
 			t.Fatal("the script has failed")
 		}
 		if a.seats[victim].fs = image; a.signsInRoundZero(victim) {
-			bug.Errorf("it has signed there again")
+			t.Error("it has signed there again")
 		}
 	})
 }

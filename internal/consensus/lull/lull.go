@@ -20,20 +20,17 @@ const (
 	// staleHeights counts the height that was open and the next, whose times were fixed before the
 	// pause, and a third, since most precommits of the open one may be from before it too.
 	staleHeights = 3
-	// calmHeights is after how many heights without a long wait the network no longer counts as slow.
-	calmHeights = 16
 )
 
 // A watch knows which heights follow a pause. It is pure.
 type watch struct {
 	least time.Duration
-	// patience is the wait that counts as a pause now. Each pause doubles it, or a
-	// network whose every height is slow would never order anything.
-	patience time.Duration
+	// pauses counts those since a height that could take work was quick. From the second on, each doubles the
+	// wait that counts as the next, or a network whose every height is slow would never order anything.
+	pauses int
 
 	height  format.Height // the highest that it was told of
 	since   time.Time     // when that was, or the last pause
-	slow    format.Height // the last that took longer than least
 	through format.Height // the last whose time may be stale
 	waited  bool          // for those heights; otherwise the node has only just started
 }
@@ -45,18 +42,16 @@ func (w *watch) note(height format.Height, now time.Time) {
 	}
 	wait := now.Sub(w.since)
 	if height > w.height {
+		// A proposer builds while the height below is open, so only the one before that is surely decided.
+		if wait <= w.least && w.height-1 > w.through {
+			w.pauses = 0
+		}
 		w.height, w.since = height, now
 	}
-	if w.patience == 0 || w.height > w.slow+calmHeights {
-		w.patience = w.least
-	}
-	if wait > w.least {
-		w.slow = w.height
-	}
-	if wait > w.patience {
+	if wait > w.least<<max(w.pauses-1, 0) {
 		through := w.height + staleHeights - 1
 		if through > w.through {
-			w.patience *= 2
+			w.pauses++
 		}
 		w.through, w.since, w.waited = through, now, true
 	}

@@ -78,9 +78,16 @@ func TestNothingIsOrderedAtATimeFromBeforeAPause(t *testing.T) {
 		play      func(*run) string
 		want      string
 	}{
-		"a halt":                      {0, 0, halt, "--aww"},
-		"a halt after others":         {0, 0, func(r *run) string { halt(r); halt(r); return halt(r) }, "--aww"},
-		"a longer halt at once":       {0, 0, func(r *run) string { halt(r); return r.play(1, time.Minute) + r.play(4, interval) }, "--aww"},
+		"a halt":                 {0, 0, halt, "--aww"},
+		"a halt after others":    {0, 0, func(r *run) string { halt(r); halt(r); return halt(r) }, "--aww"},
+		"a longer halt at once":  {0, 0, func(r *run) string { halt(r); return r.play(1, time.Minute) + r.play(4, interval) }, "--aww"},
+		"as long a halt at once": {0, 0, func(r *run) string { halt(r); return r.play(1, 8*time.Second) + r.play(4, interval) }, "--aww"},
+		"many halts, a few heights apart": {0, 0, func(r *run) (last string) {
+			for range 10 {
+				last = r.play(1, 8*time.Second) + r.play(5, interval)
+			}
+			return last
+		}, "--awww"},
 		"a halt, with a fast clock":   {0, time.Hour, halt, "---ww"},
 		"a halt, with a slow clock":   {0, -time.Hour, halt, "aaaww"},
 		"a start after an outage":     {time.Hour, 0, start, "--www"},

@@ -66,6 +66,11 @@ func (r *Record) Last() (last Position) {
 // Forgot reports whether the record is missing, copied or known to be out of date.
 func (r *Record) Forgot() bool { return r.Lost && !r.Intact }
 
+// ForgotAt is [Record.Forgot], and also holds at the heights from which the key then abstains.
+func (r *Record) ForgotAt(height format.Height) bool {
+	return r.Forgot() || height <= r.Abstain && !r.Intact
+}
+
 // remembers is false from the loss of the record until the key has voted again.
 func (r *Record) remembers() bool {
 	restored := r.Abstain > 0 || r.BarredRounds[0] > 0
@@ -173,7 +178,9 @@ func (r *Record) resumed(height format.Height, barredRounds [2]int) (Record, err
 				barredRounds[i] = max(barredRounds[i], known.Round+1)
 			}
 		}
-		barredRounds[i] |= 1 // see Reserves
+		if i == 0 || barredRounds[i] > 0 {
+			barredRounds[i] |= 1 // see Reserves
+		}
 	}
 	return Record{Recovering: true, Gone: r.Gone, Abstain: height - 1, BarredRounds: barredRounds, Lock: r.Lock, Intact: r.remembers()}, nil
 }

@@ -18,6 +18,7 @@ import (
 	pb "github.com/cometbft/cometbft/proto/tendermint/privval"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/consensus/signer"
 )
 
 // firstWord is how long a caller on a Unix socket has to begin a handshake. Horcrux makes one
@@ -28,6 +29,8 @@ const firstWord = 250 * time.Millisecond
 type link struct {
 	trust func()      // ends its time as a guest, who may have to make room for others
 	asked atomic.Bool // it owes the answer to a request for a signature
+	// used is the last opening whose round it has said to have used, or nil.
+	used atomic.Pointer[signer.Position]
 
 	mu   sync.Mutex
 	conn net.Conn

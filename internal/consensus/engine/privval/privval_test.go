@@ -21,7 +21,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
 )
@@ -165,7 +164,6 @@ func (impostor) GetPubKey() (cmtcrypto.PubKey, error) { return consensusKey.PubK
 func (impostor) SignVote(string, *cmtproto.Vote) error { return errors.New("round regression") }
 
 func TestAStrangerAtAnOpenSignersPortBarsNoRound(t *testing.T) {
-	bug := knownbug.Expect(t, "without signer.key, a stranger at the signer's port can raise a recovery's bar")
 	k, listener := newKey(), listen(t)
 	k.config.Peers = nil
 	k.patience.Store(int64(patience))
@@ -190,7 +188,22 @@ func TestAStrangerAtAnOpenSignersPortBarsNoRound(t *testing.T) {
 		t.Fatalf("the opening is not refused: %v", err)
 	}
 	if barred := s.Record().BarredRounds[0]; barred != opening.Round {
-		bug.Errorf("one refusal has raised the bar from %d rounds to %d", opening.Round, barred)
+		t.Errorf("one refusal has raised the bar from %d rounds to %d", opening.Round, barred)
+	}
+
+	k.drop(l)
+	dial(t, listener, k.chainID, identity, consensusKey)
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { _ = k.Run(ctx, listener) })
+	defer running.Wait()
+	defer cancel()
+	said, err := s.Sign(opening, false)
+	for deadline := time.Now().Add(patience); err != nil && time.Now().Before(deadline); <-time.After(10 * time.Millisecond) {
+		said, err = s.Sign(opening, false)
+	}
+	if said.Position != opening.Position {
+		t.Errorf("the true signer has then signed a %v: %v", said.Position, err)
 	}
 }
 

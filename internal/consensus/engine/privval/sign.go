@@ -40,11 +40,41 @@ func (k *Key) SignStatement(s signer.Statement) (signer.Statement, error) {
 	if s.Position != k.failedAt {
 		k.failedAt, k.failures = s.Position, 0
 	}
+	request := k.request(retimed(s, k.failures))
+	said, err := k.obtain(func(l *link) answer { return k.ask(l, s, request) })
+	if err != nil && saysSpoilt(err.Error()) {
+		k.failures++
+	}
+	return said, err
+}
+
+// SignOpening implements [signer.Remote]. Refusals are not signed, so a caller's move only what that caller is asked.
+func (k *Key) SignOpening(opening signer.Statement) (signer.Statement, error) {
+	k.signing.Lock()
+	defer k.signing.Unlock()
+	return k.obtain(func(l *link) answer {
+		s := opening
+		if used := l.used.Load(); used != nil && used.Height == s.Height {
+			s.Round = max(s.Round, used.Round+2)
+		}
+		a := k.ask(l, s, k.request(s))
+		if a.err == nil && !a.said.IsOpening() { // It has repeated an ordinary nil precommit.
+			a.err = signer.ErrRoundUsed
+		}
+		if errors.Is(a.err, signer.ErrRoundUsed) {
+			l.used.Store(&s.Position)
+		}
+		return a
+	})
+}
+
+// obtain asks the link that signed last, or else all.
+func (k *Key) obtain(ask func(*link) answer) (signer.Statement, error) {
 	var a answer
-	if request := k.request(retimed(s, k.failures)); slices.Contains(k.connected(), k.proven) {
-		a = k.ask(k.proven, s, request)
+	if slices.Contains(k.connected(), k.proven) {
+		a = ask(k.proven)
 	} else {
-		a = k.askAll(s, request)
+		a = k.askAll(ask)
 	}
 	if a.err == nil {
 		k.proven = a.from
@@ -52,12 +82,10 @@ func (k *Key) SignStatement(s signer.Statement) (signer.Statement, error) {
 		a.from.trust()
 		return a.said, nil
 	}
-	if k.proven = nil; saysSpoilt(a.err.Error()) {
-		k.failures++
-	}
+	k.proven = nil
 	k.resting.Store(true)
 	time.AfterFunc(refusalPause, func() { k.resting.Store(false) })
-	return s, a.err
+	return signer.Statement{}, a.err
 }
 
 // retimed returns a statement as it is asked for after so many times were spoilt. An opening keeps
@@ -78,7 +106,7 @@ type answer struct {
 
 // askAll returns the first signature from any link, also from one that joins meanwhile. Once one has
 // refused, silent ones are not awaited for long. Refusals are not signed, so that of the foremost link counts.
-func (k *Key) askAll(s signer.Statement, request *pb.Message) answer {
+func (k *Key) askAll(ask func(*link) answer) answer {
 	var (
 		asked    []*link
 		owed     int
@@ -95,7 +123,7 @@ func (k *Key) askAll(s signer.Statement, request *pb.Message) answer {
 			}
 			asked, owed = append(asked, l), owed+1
 			go func() {
-				a := k.ask(l, s, request)
+				a := ask(l)
 				l.asked.Store(false)
 				select {
 				case answers <- a:
