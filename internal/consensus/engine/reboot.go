@@ -111,6 +111,11 @@ func (v *voter) dispel() error {
 	if e.byKnownRosters(e.passedFresh) {
 		e.greeting.limitWitnesses(e.Newest() + blindHeights)
 	}
+	// A key that is a quorum by itself may have decided any number of heights unseen, so no recovery could guard it.
+	if e.inForce().power(v.self) >= e.inForce().quorum && e.greeting.allTestified() {
+		e.greeting.forgoWitnesses()
+		return nil
+	}
 	height := e.Newest() + 1
 	round, known := e.roster().lastQuorumRound(v.credibleClaims(height))
 	enough, _ := e.greeting.enoughTestified()
