@@ -1,9 +1,7 @@
 package engine
 
 import (
-	"context"
 	"encoding/json"
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +13,6 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
-	"tidewater.example/megablock/internal/mesh"
 )
 
 func TestASignerThatHangsDoesNotPassForVoting(t *testing.T) {
@@ -57,30 +54,6 @@ func TestARolledBackKeyDoesNotSignAgainWhatNoWitnessShows(t *testing.T) {
 		}
 		if a.seats[victim].fs = image; a.signsInRoundZero(victim) {
 			t.Error("it has signed there again")
-		}
-	})
-}
-
-func TestAKeyDoesNotSignAgainWhatItHasSignedOnASpareMachine(t *testing.T) {
-	bug := knownbug.Expect(t, "after a fail-back, the first machine's memo lets it sign where the spare has")
-	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
-		victim := a.silentWitnesses()
-		first, spare := a.seats[victim], &seat{fs: a.seats[victim].fs.CrashClone(vfs.CrashCloneCfg{}), chain: &fakeChain{self: victim}}
-		check(t, NoteUnused(spare.memo()))
-		use := func(machine *seat) bool {
-			a.mu.Lock()
-			a.seats[victim] = machine
-			a.mu.Unlock()
-			return a.signsInRoundZero(victim)
-		}
-		if !use(spare) {
-			t.Fatal("the script has failed")
-		}
-		a.traitor((victim+1)%4).Serve(wire.AskTopic, func(context.Context, mesh.Peer, []byte) ([]byte, error) {
-			return nil, errors.New("the witness is away")
-		})
-		if use(first) {
-			bug.Errorf("it has signed there again")
 		}
 	})
 }

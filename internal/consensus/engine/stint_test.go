@@ -1,0 +1,133 @@
+package engine
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// A failBack has a validator move to a spare machine, which casts a vote that reaches nobody. Then the
+// first machine starts again, with its disk and its memo, and reaches only a liar and one honest validator.
+type failBack struct {
+	skew      time.Duration // of the spare's clock
+	unused    bool          // the first machine has never run
+	unreached bool          // the spare never reaches that honest validator
+}
+
+func (f failBack) signsAgain(t *testing.T) (again bool) {
+	const honest, victim, absent, liar = 0, 1, 2, 3
+	const last format.Height = 30
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		first, spare := a.seats[victim], &seat{fs: vfs.NewMem(), chain: &fakeChain{self: victim}}
+		var healed atomic.Bool
+		a.withhold = func(_, _ int, s signer.Statement) bool { return s.Height == last && !healed.Load() }
+		if a.start(honest, absent, liar); !f.unused {
+			a.start(victim)
+		}
+		must.Get(a.seats[honest].Await(t.Context(), 5))
+		a.stop(victim)
+		a.setCut(func(from, to int) bool { return f.unreached && from == victim && to == honest })
+		a.mu.Lock()
+		a.seats[victim] = spare
+		a.mu.Unlock()
+		spare.skew = f.skew
+		run := a.open(victim)
+		spare.voter.stint.stint = stintAfter(0, spare.clock.wall())
+		run()
+		prevotes := func(s *seat) func() bool {
+			return func() bool {
+				return s.voter.signer.Record().Signed[signer.Prevote].Position == signer.Position{Height: last, Step: signer.Prevote}
+			}
+		}
+		if !a.within(time.Minute, prevotes(spare)) {
+			t.Fatalf("the script has failed: %s", spare.Status().Reason)
+		}
+
+		synced := a.seats[honest].fs.CrashClone(vfs.CrashCloneCfg{})
+		a.stop(honest, victim, absent, liar)
+		a.seats[honest].fs, a.seats[honest].boot.fs = synced, synced
+		a.setCut(nil)
+		a.traitor(liar)
+		a.start(honest)
+		a.moveTo(victim, first)
+		again = a.within(2*witnessPatience, prevotes(first))
+		a.moveTo(victim, first) // A kill must not end the doubt.
+		if again = again || a.within(2*witnessPatience, prevotes(first)); again {
+			return
+		}
+		healed.Store(true)
+		if a.start(absent, liar); !a.within(time.Minute, func() bool { return first.Status().LastSigned > last+2 }) {
+			t.Errorf("once all are back, it says: %s", first.Status().Reason)
+		}
+		a.stop(victim, absent)
+		if a.start(victim); !a.advancesWithin(witnessPatience) {
+			t.Errorf("its next memo is not believed: %s", first.Status().Reason)
+		}
+	})
+	return again
+}
+
+func TestAKeyDoesNotSignAgainWhatItHasSignedOnASpareMachine(t *testing.T) {
+	t.Parallel()
+	for _, f := range []failBack{{}, {skew: -time.Hour}, {unused: true}} {
+		if f.signsAgain(t) {
+			t.Errorf("%+v: it has signed there again", f)
+		}
+	}
+}
+
+func TestAFailBackIsNoticedAlthoughOnlyALiarHasMetBothMachines(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "the quorums of a spare and of the first machine may share only liars")
+	if (failBack{unreached: true}).signsAgain(t) {
+		bug.Errorf("it has signed there again")
+	}
+}
+
+func TestALiarCannotVoidAMemoWithAStint(t *testing.T) {
+	t.Parallel()
+	const restarted, liar = 1, 3
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.start(0, 1, 2, 3)
+		s := a.seats[restarted]
+		must.Get(s.Await(t.Context(), 3))
+		old := s.voter.signedStint()
+		a.reboot(restarted)
+		must.Get(s.Await(t.Context(), 10))
+		a.stop(restarted, liar)
+		answer := wire.Answer{Stints: []wire.Stint{old, {Number: math.MaxUint64, Signature: old.Signature}, s.voter.signedStint()}}
+		a.traitor(liar).Serve(wire.AskTopic, func(context.Context, mesh.Peer, []byte) ([]byte, error) { return answer.Append(nil), nil })
+		if a.start(restarted); !a.advancesWithin(witnessPatience) {
+			t.Error(s.Status().Reason)
+		}
+	})
+}
+
+func TestARolledBackKeyThatIsAQuorumByItselfDoesNotSignTwice(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "a key that is a quorum by itself needs no witness, so none may know of its later votes")
+	inArena(t, 0, []int64{1}, func(t *testing.T, a *arena) {
+		s := a.seats[0]
+		image := s.fs.CrashClone(vfs.CrashCloneCfg{})
+		for range 2 {
+			a.start(0)
+			must.Get(s.Await(t.Context(), 5))
+			a.stop(0)
+			s.fs = image
+		}
+		if len(a.twice) > 0 {
+			bug.Errorf("it has signed twice")
+		}
+	})
+}
