@@ -91,7 +91,8 @@ func (e *execution) checkSize(item *protocol.Item, leg protocol.Leg, before trie
 	after := e.draft.Size()
 	rejection := e.limit.check(before, after)
 	if e.founders != nil && sizeLimit(after.Bytes) > e.limit {
-		rejection = e.limit.checkReserve(before, after, item.LegGrowth != nil || e.founders()[*cmp.Or(leg.Sender, &item.Sender)])
+		bought := item.LegGrowth != nil && (e.freeGrowth == nil || *item.LegGrowth > *e.freeGrowth && checkGrowth(before, after, 0, *item.LegGrowth-*e.freeGrowth) == nil)
+		rejection = e.limit.checkReserve(before, after, bought || e.founders()[*cmp.Or(leg.Sender, &item.Sender)])
 	}
 	if rejection == nil && item.LegGrowth != nil && !e.runner.leg.due {
 		return checkGrowth(before, after, e.runner.leg.prepaid, *item.LegGrowth)

@@ -3,6 +3,7 @@ package appkit
 import (
 	"testing"
 
+	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/knownbug"
 )
 
@@ -10,7 +11,9 @@ import (
 func openFull(t *testing.T, founder Address) *Host {
 	options := tallyOptions()
 	options.Genesis.Applications[0].MaxGrowth, options.Genesis.Founders = 146+10*138, []Address{founder}
-	h := noError(Open(notebook, options))
+	app := notebook
+	app.Rules, app.KitRules = 2, 2
+	h := noError(Open(app, options))
 	t.Cleanup(func() { _ = h.Close() })
 	for id := range uint64(10) {
 		settle(t, h, note(id, 1))
@@ -20,11 +23,17 @@ func openFull(t *testing.T, founder Address) *Host {
 
 // Once the council bounds free_growth, the node sends that as the growth of a leg that has bought none.
 func TestFreeGrowthDoesNotOpenTheReserve(t *testing.T) {
-	bug := knownbug.Expect(t, "with a bounded free_growth, strangers can fill the reserve")
-	free := note(10, 1)
-	free.LegGrowth = new(uint64(200))
-	if settle(t, openFull(t, Address{7}), free)[0].Code == "" {
-		bug.Errorf("a stranger has added a record beyond the limit")
+	h := openFull(t, Address{7})
+	for _, c := range []struct {
+		rules, bought uint64
+		code          string
+	}{{1, 0, ""}, {2, 0, CodeFull}, {2, 137, CodeFull}, {2, 138, ""}} {
+		item := note(10, 1)
+		item.LegGrowth = new(200 + c.bought)
+		request := protocol.ExecuteRequest{Parent: noError(h.Info(t.Context())).Version, Rules: c.rules, FreeGrowth: new(uint64(200)), Items: []protocol.Item{item}}
+		if code := noError(h.Execute(t.Context(), request)).Results[0].Code; code != c.code {
+			t.Errorf("%+v: a stranger's record beyond the limit gets the code %q", c, code)
+		}
 	}
 }
 

@@ -75,3 +75,13 @@ func (c *Client) findParts(ctx context.Context, legs []format.Leg) error {
 	}
 	return nil
 }
+
+// GenesisOf returns what an application's program starts from, which has any correction of its config.
+// For one that [Client.Network] lacks, it returns that.
+func (c *Client) GenesisOf(application string) *genesis.Genesis {
+	g := c.Network()
+	if part, ok := g.Part(application); ok {
+		g, _ = c.verifier.book.GenesisOf(part)
+	}
+	return g
+}

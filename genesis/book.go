@@ -14,14 +14,15 @@ import (
 // is announced some heights before it starts, so whoever has applied a height knows the charter
 // of the next [FirstNotice] heights. It is safe for concurrent use.
 type Book struct {
-	genesis  *Genesis
-	adding   sync.Mutex
-	charters atomic.Pointer[[]*Charter] // the first is the terms of the genesis
-	eras     atomic.Pointer[[]*Era]
-	network  atomic.Pointer[Genesis]
-	room     int // see [Book.Reserve]; zero is no bound
-	reached  atomic.Uint64
-	changed  wait.Change // guarded by adding
+	genesis     *Genesis
+	adding      sync.Mutex
+	charters    atomic.Pointer[[]*Charter] // the first is the terms of the genesis
+	eras        atomic.Pointer[[]*Era]
+	network     atomic.Pointer[Genesis]
+	corrections atomic.Pointer[[]correction]
+	room        int // see [Book.Reserve]; zero is no bound
+	reached     atomic.Uint64
+	changed     wait.Change // guarded by adding
 }
 
 // How many heights after its announcement a charter starts.
@@ -39,6 +40,7 @@ func NewBook(g *Genesis) *Book {
 	b.charters.Store(&[]*Charter{g.Charter()})
 	b.eras.Store(&[]*Era{{Roster: g.firstRoster()}})
 	b.network.Store(g.Founding())
+	b.corrections.Store(new([]correction))
 	return b
 }
 
@@ -92,6 +94,7 @@ func (b *Book) Add(c *Charter) error {
 		return ErrNoRoom
 	}
 	b.addEra(c)
+	b.addCorrections(newest, c)
 	b.network.Store(b.Network().with(c))
 	defer b.changed.Fire()
 	charters := append(slices.Clip(*b.charters.Load()), c)

@@ -64,6 +64,9 @@ func Changes(old, next *Charter) (lines []string) {
 			say("the application %s is added with rules %d, singles_only %t and the config %s", t.Name, t.Rules, t.SinglesOnly, cmp.Or(string(t.Config), "{}"))
 			say("%s settles nothing until over two thirds of the power run its program", t.Name)
 		}
+		if part < len(old.Applications) && old.Format >= Format3 && t.configHash() != was.ConfigHash {
+			say("the config of %s becomes %s", t.Name, cmp.Or(string(t.Config), "{}"))
+		}
 		if t.Rules != was.Rules {
 			say("%s is upgraded from rules %d to %d, which cannot be undone", t.Name, was.Rules, t.Rules)
 			if t.SinglesOnly {

@@ -87,7 +87,7 @@ type Operator struct {
 // A Tenant is an application, with the terms on which it runs.
 type Tenant struct {
 	// Application is as it was at its first height. From [Format3] on, only the charter that
-	// gives it a config has that, and the others its ConfigHash alone. [Book.Network] has all configs.
+	// gives it a config has that, and the others its ConfigHash alone. See [Book.GenesisOf].
 	Application
 	ConfigHash format.Hash `json:"config_hash,omitzero"`
 	// Rules is the version of its program's rules, and Schema the hash of their description, or zero.

@@ -65,7 +65,7 @@ func (c *cli) cometRPC(ctx context.Context, application string, f gatewayFlags) 
 	}
 	part, _ := s.Network().Part(application)
 	var settings abci.Settings
-	if config := s.Network().Applications[part].Config; len(config) > 0 {
+	if config := s.GenesisOf(application).Applications[part].Config; len(config) > 0 {
 		if err := json.Unmarshal(config, &settings); err != nil {
 			return fmt.Errorf("the config of %s: %w", application, err)
 		}

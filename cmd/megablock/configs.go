@@ -15,7 +15,7 @@ import (
 	"tidewater.example/megablock/internal/base/usertext"
 )
 
-// checkConfig reads an application's config as its program will, if that is this one. Nothing can correct it later.
+// checkConfig reads an application's config as its program will, if that is this one.
 func checkConfig(section genesis.Application, adapted bool) error {
 	app, builtIn := apps.Lookup(section.Name)
 	if !builtIn && !adapted {

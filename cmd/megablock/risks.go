@@ -93,7 +93,7 @@ func risks(old, next *genesis.Charter, roster genesis.Roster, all networkStatus)
 		}
 	}
 	for part, t := range next.Applications {
-		if part >= len(old.Applications) {
+		if part >= len(old.Applications) || t.ConfigHash != old.Applications[part].ConfigHash {
 			if err := checkConfig(genesis.Application{Name: t.Name, Config: t.Config}, t.SinglesOnly); err != nil {
 				risks = append(risks, fmt.Sprintf("%v (if another program than megablock reads that config, give --force)", err))
 			}

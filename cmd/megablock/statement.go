@@ -117,7 +117,7 @@ func (c *cli) statement(ctx context.Context, s *session, name string, f statemen
 	ctx, cancel := s.withoutTimeout(ctx) // which is for the nodes, and would cut a long statement short
 	defer cancel()
 	chain := timedChain{s, f.timeout}
-	statement, err := db.Statement(ctx, chain, s.genesis, account.Address(), period, f.assets...)
+	statement, err := db.Statement(ctx, chain, s.GenesisOf(ledger.App.Name), account.Address(), period, f.assets...)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}

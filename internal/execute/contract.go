@@ -27,10 +27,12 @@ type Config struct {
 	Genesis      *genesis.Genesis
 	Applications []protocol.Application // in genesis order
 	// Added returns an application that History's book has, and Genesis has not. It may be nil if the council adds none.
-	Added   func(format.Part) protocol.Application
-	History History
-	Source  Source
-	Catchup replica.Catchup
+	Added func(format.Part) protocol.Application
+	// Corrections is how many of the book's [genesis.Book.Corrections] the applications were started with.
+	Corrections int
+	History     History
+	Source      Source
+	Catchup     replica.Catchup
 
 	// Network, Lanes and Proposes are nil on a follower.
 	Network mesh.Network

@@ -83,14 +83,15 @@ func (s *settings) link(name string, options Options) (protocol.Endpoint, *super
 	return endpoint, process, nil
 }
 
-// genesisFileOf returns the file that an application starts from. For one that was added it writes that first.
+// genesisFileOf returns the file that an application starts from. For one that was added or corrected it writes that first.
 func (s *settings) genesisFileOf(name string) (string, error) {
 	part, _ := s.book.Network().Part(name)
-	if int(part) < len(s.genesis.Founding().Applications) {
+	g, founding := s.book.GenesisOf(part)
+	if founding {
 		return s.home.GenesisFile(), nil
 	}
 	path := addedGenesisFile(s.home, name)
-	return path, s.book.Network().UpTo(int(part) + 1).Save(path)
+	return path, g.Save(path)
 }
 
 func addedGenesisFile(home config.Home, name string) string {
@@ -136,11 +137,10 @@ func VariablesBeside(home config.Home, name string) (map[string]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, founding := g.Part(name); !founding {
+	if _, err := os.Stat(addedGenesisFile(home, name)); err == nil {
 		genesisFile = addedGenesisFile(home, name)
-		if _, err := os.Stat(genesisFile); err != nil {
-			return nil, fmt.Errorf("%w: the node writes that once the council has added %s", err, name)
-		}
+	} else if _, founding := g.Part(name); !founding {
+		return nil, fmt.Errorf("%w: the node writes that once the council has added %s", err, name)
 	}
 	variables := variablesOf(home, c, genesisFile, name, home.Path(socket))
 	variables[BuiltInRulesVariable] = fmt.Sprint(c.RulesFrom)
@@ -179,6 +179,7 @@ func (n *node) startApplications() error {
 		return nil
 	})
 	n.onClose(n.added.close)
+	n.corrections = n.book.Corrections()
 	for _, name := range n.awaited() {
 		n.log.Warn("config.toml has an application that the network lacks: it starts if the council adds it", "application", name)
 	}
@@ -202,6 +203,7 @@ func (n *node) startApplication(part format.Part, name string) (*protocol.Client
 		}
 		s.config.Applications, s.nodeKey = current.Applications, n.keyInForce()
 	}
+	config := s.configOf(part) // first, so that it is never newer than the file
 	endpoint, process, err := s.link(name, n.options)
 	if err != nil {
 		return nil, err
@@ -214,7 +216,7 @@ func (n *node) startApplication(part format.Part, name string) (*protocol.Client
 		n.keyIsPinned.Store(true)
 	}
 	client.Terms = &protocol.Terms{Book: n.book, Part: part}
-	n.children.keep(name, process, strings.TrimPrefix(endpoint.Address, "unix:"))
+	n.children.keep(name, process, strings.TrimPrefix(endpoint.Address, "unix:"), config)
 	return client, nil
 }
 

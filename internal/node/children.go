@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/node/supervise"
 )
 
@@ -25,6 +26,7 @@ type children struct {
 type child struct {
 	process supervise.Process
 	socket  string
+	config  format.Hash // that it was started with
 	stop    context.CancelFunc
 	stopped chan struct{}
 	err     error // how its last run ended, once it has stopped
@@ -36,12 +38,12 @@ func newChildren(log *slog.Logger) *children {
 }
 
 // keep sees that an application runs as the given process, which listens on a socket, or with nil as none.
-func (cs *children) keep(name string, process *supervise.Process, socket string) {
+func (cs *children) keep(name string, process *supervise.Process, socket string, config format.Hash) {
 	if c := cs.kept[name]; c != nil {
 		select {
 		case <-c.stopped: // for a halt that a reopening has cut short
 		default:
-			if reflect.DeepEqual(&c.process, process) {
+			if reflect.DeepEqual(&c.process, process) && c.config == config {
 				return
 			}
 		}
@@ -53,7 +55,7 @@ func (cs *children) keep(name string, process *supervise.Process, socket string)
 		return
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	c := &child{process: *process, socket: socket, stop: stop, stopped: make(chan struct{})}
+	c := &child{process: *process, socket: socket, config: config, stop: stop, stopped: make(chan struct{})}
 	cs.kept[name] = c
 	go func() {
 		defer close(c.stopped)

@@ -17,7 +17,9 @@ const drainHeights = 4
 var errNewKeys = errors.New("the charter has replaced this validator's keys by those that were waiting")
 
 // reopens reports whether a run has ended only because the node must be put together anew.
-func reopens(err error) bool { return errors.Is(err, errNewKeys) || errors.Is(err, genesis.ErrNoRoom) }
+func reopens(err error) bool {
+	return errors.Is(err, errNewKeys) || errors.Is(err, errNewConfig) || errors.Is(err, genesis.ErrNoRoom)
+}
 
 // stepsOut reports whether a slot's validator should take no new work once a height is decided, unless it holds
 // its next keys: whether its keys are about to retire, and others will surely stay that clients can turn to.

@@ -66,6 +66,9 @@ func (t *Terms) limit(request *ExecuteRequest) {
 	if unbounded && !slices.ContainsFunc(request.Items, func(item Item) bool { return item.LegGrowth != nil }) {
 		return
 	}
+	if !unbounded && t.Book.At(request.Height).Format >= genesis.Format3 {
+		request.FreeGrowth = &tenant.FreeGrowth
+	}
 	request.Items = slices.Clone(request.Items)
 	for i := range request.Items {
 		switch item := &request.Items[i]; {

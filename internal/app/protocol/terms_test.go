@@ -57,3 +57,17 @@ func TestNoProgramIsAskedANamedQueryUnderRulesThatItLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyFormat3TellsWhatGrowthIsFree(t *testing.T) {
+	for _, version := range []uint64{genesis.Format, genesis.Format3} {
+		terms := amendedTerms()
+		c := terms.Book.Newest().Clone()
+		c.Previous, c.Start, c.Format, c.Applications[1].FreeGrowth = terms.Book.HashOf(c), 400, version, 200
+		must.Do(terms.Book.Add(c))
+		request := ExecuteRequest{Height: 400, Rules: 4, Items: []Item{{}}}
+		terms.limit(&request)
+		if told := request.FreeGrowth != nil && *request.FreeGrowth == 200; told != (version == genesis.Format3) {
+			t.Errorf("under format %d, told is %t", version, told)
+		}
+	}
+}

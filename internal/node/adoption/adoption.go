@@ -53,7 +53,7 @@ func Run(ctx context.Context, c Config) error {
 	if slot < 0 || named() {
 		return nil
 	}
-	operator, err := c.Operator()
+	operator, err := c.operatorOf(slot)
 	if err != nil {
 		return err
 	}
@@ -71,6 +71,13 @@ func Run(ctx context.Context, c Config) error {
 		}
 	}
 	return nil
+}
+
+func (c Config) operatorOf(slot int) (format.Address, error) {
+	if first := c.Book.Genesis().Validators; slot < len(first) && first[slot].Operator != (format.Address{}) {
+		return first[slot].Operator, nil
+	}
+	return c.Operator()
 }
 
 func (c Config) vote(ctx context.Context, operator format.Address, height format.Height) (expiry format.Height, err error) {

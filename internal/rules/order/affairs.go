@@ -8,6 +8,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/rules/bundle"
 )
 
 // VoteLife is how long a vote stands, by the chain's time, if its motion does not pass.
@@ -38,6 +39,8 @@ type affairs struct {
 	votes   []Vote   // by slot
 	namings []naming // by slot
 	table   table
+
+	named bundle.Set // see [State.NoteRoots]
 }
 
 // charter returns the one that governs a height which is not in the past.

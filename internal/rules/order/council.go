@@ -1,9 +1,7 @@
 package order
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"slices"
 
 	"tidewater.example/megablock/format"
@@ -186,9 +184,6 @@ func (t *sitting) set(_ format.Address, args format.Values) fault {
 	return f
 }
 
-// maxConfigBytes leaves a charter room for the config of every application.
-const maxConfigBytes = 64 << 10
-
 // install adds an application. It holds nothing at first, and issues only assets that begin with its name.
 func (t *sitting) install(_ format.Address, args format.Values) fault {
 	c, f := t.amend()
@@ -196,20 +191,17 @@ func (t *sitting) install(_ format.Address, args format.Values) fault {
 		return f
 	}
 	tenant := genesis.NewTenant(genesis.Application{Name: args[0].Data, SinglesOnly: args[2].Data == "singles_only"})
-	var config bytes.Buffer
 	switch tenant.Rules = args[1].Uint; {
 	case !format.ValidName(tenant.Name) || c.Part(tenant.Name) >= 0 || len(c.Applications) == format.MaxApps:
 		return reject(format.CodeBadCall, "the name is taken or not valid, or the network has %d applications", format.MaxApps)
 	case tenant.Rules > maxRules || !tenant.SinglesOnly && args[2].Data != "bundles":
 		return reject(format.CodeBadCall, "an application has rules up to %d, and takes bundles or singles_only", maxRules)
-	case len(args[3].Data) > maxConfigBytes || args[3].Data != "" && json.Compact(&config, []byte(args[3].Data)) != nil:
-		return reject(format.CodeBadCall, "a config is empty, or JSON of at most %d bytes", maxConfigBytes)
+	}
+	if f := t.configure(&tenant, args[3].Data); f != nil {
+		return f
 	}
 	first := t.genesis.FirstPrices()
-	tenant.Config, tenant.LegPrice, tenant.PublicRate = config.Bytes(), first.Leg, first.PublicRate
-	if t.hasFormat3() && tenant.ConfigDepth() > genesis.MaxConfigDepth {
-		return reject(format.CodeBadCall, "a config has at most %d levels", genesis.MaxConfigDepth)
-	}
+	tenant.LegPrice, tenant.PublicRate = first.Leg, first.PublicRate
 	c.Applications = append(c.Applications, tenant)
 	return nil
 }
@@ -236,6 +228,8 @@ func (t *sitting) application(_ format.Address, args format.Values) fault {
 		"max_growth":  {&tenant.MaxGrowth, cmp.Or(tenant.MaxGrowth, genesis.DefaultMaxGrowth), genesis.MaxMaxGrowth},
 	}
 	switch n, known := numbers[field]; {
+	case field == "config" && value.Kind == text && t.hasFormat3():
+		return t.correct(format.Part(part), tenant, value.Data)
 	case field == "time_share":
 		return reject(format.CodeUnsupported, "%s cannot be set, since it would have no effect in this release", field)
 	case (field == "max_growth" || field == "free_growth") && tenant.Rules == 0:
@@ -259,7 +253,7 @@ func (t *sitting) application(_ format.Address, args format.Values) fault {
 // maxRules bounds an application's rules.
 const maxRules = 1 << 32
 
-// Preview returns the charter that the council or its nominee would make of one by some calls, or else why it could not. It knows no rows.
+// Preview returns the charter that the council or its nominee would make of one by some calls, or else why it could not. It knows no rows, and no roots.
 func Preview(g *genesis.Genesis, c *genesis.Charter, motion []format.Leg) (*genesis.Charter, format.Outcome) {
 	t := (&State{genesis: g, genesisHash: g.Hash(), height: c.Start, affairs: affairs{newest: c}}).sit(0)
 	for i, leg := range motion {

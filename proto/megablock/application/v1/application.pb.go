@@ -395,7 +395,9 @@ type ExecuteRequest struct {
 	// and sets none of max_growth, leg_growth and a leg's sender.
 	Rules uint64 `protobuf:"varint,10,opt,name=rules,proto3" json:"rules,omitempty"`
 	// Unless zero, takes the place of max_growth in the genesis.
-	MaxGrowth     uint64 `protobuf:"varint,11,opt,name=max_growth,json=maxGrowth,proto3" json:"max_growth,omitempty"`
+	MaxGrowth uint64 `protobuf:"varint,11,opt,name=max_growth,json=maxGrowth,proto3" json:"max_growth,omitempty"`
+	// If set, the part of every leg_growth that was not bought. Only charter format 3 sets it.
+	FreeGrowth    *uint64 `protobuf:"varint,12,opt,name=free_growth,json=freeGrowth,proto3,oneof" json:"free_growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +505,13 @@ func (x *ExecuteRequest) GetRules() uint64 {
 func (x *ExecuteRequest) GetMaxGrowth() uint64 {
 	if x != nil {
 		return x.MaxGrowth
+	}
+	return 0
+}
+
+func (x *ExecuteRequest) GetFreeGrowth() uint64 {
+	if x != nil && x.FreeGrowth != nil {
+		return *x.FreeGrowth
 	}
 	return 0
 }
@@ -2085,7 +2094,7 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\x0fDescribeRequest\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\x04R\x05rules\"*\n" +
 	"\x10DescribeResponse\x12\x16\n" +
-	"\x06schema\x18\x01 \x01(\tR\x06schema\"\xca\x02\n" +
+	"\x06schema\x18\x01 \x01(\tR\x06schema\"\x80\x03\n" +
 	"\x0eExecuteRequest\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06rewind\x18\x02 \x01(\rR\x06rewind\x12\x16\n" +
@@ -2099,7 +2108,10 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\x05rules\x18\n" +
 	" \x01(\x04R\x05rules\x12\x1d\n" +
 	"\n" +
-	"max_growth\x18\v \x01(\x04R\tmaxGrowth\"\xb0\x01\n" +
+	"max_growth\x18\v \x01(\x04R\tmaxGrowth\x12$\n" +
+	"\vfree_growth\x18\f \x01(\x04H\x00R\n" +
+	"freeGrowth\x88\x01\x01B\x0e\n" +
+	"\f_free_growth\"\xb0\x01\n" +
 	"\x04Item\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\fR\x06sender\x121\n" +
 	"\x04legs\x18\x02 \x03(\v2\x1d.megablock.application.v1.LegR\x04legs\x12\x16\n" +
@@ -2303,6 +2315,7 @@ func file_megablock_application_v1_application_proto_init() {
 	if File_megablock_application_v1_application_proto != nil {
 		return
 	}
+	file_megablock_application_v1_application_proto_msgTypes[4].OneofWrappers = []any{}
 	file_megablock_application_v1_application_proto_msgTypes[5].OneofWrappers = []any{}
 	file_megablock_application_v1_application_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
