@@ -25,14 +25,21 @@ func (s Seat) message() []byte {
 
 // ProveKeys returns the last argument of add, or with a zero operator that of rotate.
 func ProveKeys(genesis format.Hash, name string, consensus, node ed25519.PrivateKey, operator format.Address) format.Value {
-	message := Seat{genesis, name, format.AddressOf(consensus), format.AddressOf(node), operator}.message()
-	return format.Bytes(slices.Concat(ed25519.Sign(consensus, message), ed25519.Sign(node, message)))
+	return Seat{genesis, name, format.AddressOf(consensus), format.AddressOf(node), operator}.Sign(consensus, node)
 }
 
-// IsProven reports whether both keys have signed the proof.
-func (s Seat) IsProven(proof []byte) bool {
-	const size = ed25519.SignatureSize
-	return len(proof) == 2*size &&
-		format.Claim{Key: s.ConsensusKey, Message: s.message(), Signature: proof[:size]}.Verify() &&
-		format.Claim{Key: s.NodeKey, Message: s.message(), Signature: proof[size:]}.Verify()
+// Sign returns a proof by some keys.
+func (s Seat) Sign(keys ...ed25519.PrivateKey) format.Value {
+	var proof []byte
+	for _, key := range keys {
+		proof = append(proof, ed25519.Sign(key, s.message())...)
+	}
+	return format.Bytes(proof)
+}
+
+// IsSignedBy reports whether a proof is that of just those keys.
+func (s Seat) IsSignedBy(proof []byte, keys ...format.Address) bool {
+	return slices.EqualFunc(keys, slices.Collect(slices.Chunk(proof, ed25519.SignatureSize)), func(key format.Address, signature []byte) bool {
+		return format.Claim{Key: key, Message: s.message(), Signature: signature}.Verify()
+	})
 }

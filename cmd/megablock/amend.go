@@ -125,7 +125,7 @@ func (c *cli) amend(ctx context.Context, s *session, f amendFlags, args []string
 	if err != nil {
 		return nil, err
 	}
-	motion = fitProofs(motion, terms.InForce, s.genesis.Hash(), s.home)
+	motion = fitProofs(motion, terms.InForce, s.genesis.Hash(), s.home, f.force)
 	v, next, err := s.review(ctx, terms, motion, f.force)
 	if err != nil {
 		return s.reviewRepeat(ctx, f, motion, err)

@@ -58,7 +58,7 @@ func rotation(network format.Hash, name string, consensus, node ed25519.PrivateK
 
 // fitProofs returns a motion as a charter takes it. Before format 3 that is without the proofs of new keys.
 // From then on it adds any that is missing, if the home has those keys.
-func fitProofs(motion []format.Leg, c *genesis.Charter, network format.Hash, home config.Home) []format.Leg {
+func fitProofs(motion []format.Leg, c *genesis.Charter, network format.Hash, home config.Home, force bool) []format.Leg {
 	motion = slices.Clone(motion)
 	for i, leg := range motion {
 		method, rest, _ := format.CutMethod(leg.Call)
@@ -68,7 +68,7 @@ func fitProofs(motion []format.Leg, c *genesis.Charter, network format.Hash, hom
 			motion[i] = client.NodeLeg(method, args[:bare]...)
 		case seats && c.Format >= genesis.Format3 && len(args) == bare:
 			for _, holder := range []config.Home{home, home.Successor()} {
-				if proof, held := proofBy(holder, network, method, args); held {
+				if proof, held := proofBy(holder, network, method, args, force); held {
 					motion[i] = client.NodeLeg(method, append(args, proof)...)
 				}
 			}
@@ -77,18 +77,22 @@ func fitProofs(motion []format.Leg, c *genesis.Charter, network format.Hash, hom
 	return motion
 }
 
-// proofBy returns the proof for a call of add or rotate, if that names a home's keys. It proves no operator but the home's, since another may be mistyped.
-func proofBy(home config.Home, network format.Hash, method string, args format.Values) (proof format.Value, held bool) {
-	consensus, consensusErr := keyfile.Load(home.ConsensusKeyFile())
+// proofBy returns the proof for a call of add or rotate, if that names a home's keys and operator.
+// Others may be mistyped, so only if forced does the node key sign for them.
+func proofBy(home config.Home, network format.Hash, method string, args format.Values, force bool) (proof format.Value, held bool) {
 	node, err := keyfile.Load(home.NodeKeyFile())
-	if errors.Join(consensusErr, err) != nil || args[1] != format.AddressOf(consensus).Value() || args[2] != format.AddressOf(node).Value() {
+	if err != nil || args[2] != format.AddressOf(node).Value() || slices.ContainsFunc(args[1:min(4, len(args))], func(v format.Value) bool { return v.Kind != format.KindAddress }) {
 		return proof, false
 	}
-	var operator format.Address
+	seat := genesis.Seat{Genesis: network, Name: args[0].Data, ConsensusKey: args[1].Address(), NodeKey: args[2].Address()}
 	if method == "add" {
-		if operator, err = keyfile.LoadAddress(home.OperatorAddressFile()); err != nil || args[3] != operator.Value() {
+		seat.Operator = args[3].Address()
+		if own, _ := keyfile.LoadAddress(home.OperatorAddressFile()); own != seat.Operator && !force {
 			return proof, false
 		}
 	}
-	return genesis.ProveKeys(network, args[0].Data, consensus, node, operator), true
+	if consensus, err := keyfile.Load(home.ConsensusKeyFile()); err == nil && format.AddressOf(consensus) == seat.ConsensusKey {
+		return seat.Sign(consensus, node), true
+	}
+	return seat.Sign(node), force
 }

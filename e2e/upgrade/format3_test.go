@@ -56,7 +56,7 @@ func passFormat3(n *Network) (check func(*Node)) {
 func TestTheCouncilCorrectsAConfigThatKeptAnApplicationFromStarting(t *testing.T) {
 	needFormat3(t)
 	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 1, 0)
-	n.EditGenesis(func(g *genesis.Genesis) { g.Applications[1].Config = json.RawMessage(`"a slip"`) })
+	n.EditGenesis(func(g *genesis.Genesis) { g.Applications[0].Config = json.RawMessage(`"a slip"`) })
 	ServeKV(KVStore(t, "socket"), n.Nodes...)
 	late := n.Nodes[2]
 	Start(n.Nodes[:2]...)
@@ -65,17 +65,18 @@ func TestTheCouncilCorrectsAConfigThatKeptAnApplicationFromStarting(t *testing.T
 		Run(t, append(args, "--key", n.Nodes[0].Home.OperatorKeyFile(), "--key", n.Nodes[1].Home.OperatorKeyFile())...)
 	}
 	n.AwaitCharter(HasEveryOperator)
-	pass(1, `install kv 0 singles_only "{\"commited_reads\":true}", application kv state suspended, application exchange state suspended`)
-	pass(2, `application kv config "{\"committed_reads\":true,\"deterministic_prepare\":true}", application exchange config "", `+
-		"application kv state running, application exchange state running, application ledger state suspended")
+	pass(1, `install kv 0 singles_only "{\"commited_reads\":true}", application kv state suspended, application ledger state suspended`)
+	pass(2, `application kv config "{\"committed_reads\":true,\"deterministic_prepare\":true}", application kv state running, `+
+		fmt.Sprintf("application ledger config %q, application ledger state running, application exchange state suspended", BuiltIn("ledger")[0].Config))
 	AwaitReady(n.Nodes[:2]...)
 	height := ApplyKV(n, "count=1")
+	(&Books{Network: n}).Pay(n.Client)
 	Start(late)
 	AwaitReady(late)
 	WantKVCount(n, "1", height, n.Nodes...)
 
 	receipt := must.Get(n.Client.Submit(Patient(t), SignedBy(n.Nodes[0].Key(n.Nodes[0].Home.OperatorKeyFile()),
-		client.Vote(3, client.NodeLeg("application", format.Text("ledger"), format.Text("config"), format.Text("{}")))...)))
+		client.Vote(3, client.NodeLeg("application", format.Text("exchange"), format.Text("config"), format.Text("{}")))...)))
 	WantText(t, receipt.Outcome.Reason, "has started from its config")
 }
 

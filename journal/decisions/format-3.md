@@ -1,25 +1,45 @@
 # Charter format 3
 
 Several bugs can be mended only by changing a result of ordering, and even a rejection's words are in a root. An old chain must replay, so each such change goes behind the format of the charter in force.
-A halt height could not carry them, since a replay would not know it.
+A halt height could not carry them, since a replay would not know it. [The reference](../../docs/reference/charter.md#format-3) has the rules.
 
-The format should change once. **It is incomplete, so no real network can reach it:** `set format 3` is rejected in the old words, and such a charter does not parse. Tests open both through package `unreleased`.
-`adopt` goes on writing format 2, or every old chain's first charter would change.
+The format should change once. **Until it is released, no real network can reach it:** `set format 3` is rejected in the old words, and such a charter or genesis does not parse. Tests, and a build with the tag `format3`, open it through package `unreleased`.
 
-| Rule | Mends | State |
-|---|---|---|
-| `rotate` takes no consensus key that the roster has. | Two rotations in one transaction change only the node key, which clients do not notice (K65). | Built |
-| Above 2^63, a reference lies at most 2^20 above the account's highest. | A key can leave its successors no reference (leads-5). Smaller numbers stay free, so that times can serve as references. | Built |
-| The free row legs of a node key, an operator or the council have a ration of their own. | One validator has others' changes of keys refused (leads-7). | Built |
-| A config has at most 64 levels. | The bound is now that of Go's library (door-1). | Built |
-| `rotate` moves the node key's rate, and `add` gives one. | New keys cannot pay for due work (apps-3). It needs the next rule, or an operator could name another's account and take its rate. | Built |
-| A holding of an issued asset has a price. | A stranger can use up an issuer's 1,024 (apps-9). | Not built |
-| New keys prove that someone holds them. | consensus-4 | Not built |
-| A new council must accept. | outside-12 | Not built |
-| A result says whether it used its reference, and bought a row. | clients-10, leads-4 | Not built |
-| A charter has the hashes of configs. | stress-1 | Not built |
-| A leg tells its application whether it has bought growth. | K68 | Not built |
-| A new network starts with it, and `status` asks an old one for the motion. | | Not built |
+| Rule | Mends |
+|---|---|
+| `rotate` takes no consensus key that the roster has. | Two rotations in one transaction changed only the node key, which clients do not notice (K65). |
+| Above 2^63, a reference lies at most 2^20 above the account's highest. | A key could leave its successors no reference (leads-5). Smaller numbers stay free, so that times can serve as references. |
+| The free row legs of a node key, an operator or the council have a ration of their own. | One validator had others' changes of keys refused (leads-7). |
+| A config has at most 64 levels. | The bound was that of Go's library (door-1). |
+| `rotate` moves the node key's rate, and `add` gives one. | New keys could not pay for due work (apps-3). It needs the next rule, or an operator could name another's account and take its rate. |
+| New keys prove that someone holds them. | [consensus-4](../bugs/consensus/operator-names-a-followers-key.md) |
+| A new council must accept. | [outside-12](../bugs/command/mistyped-council.md) |
+| The genesis names the operators. | [K72](../bugs/consensus/node-key-named-the-operator.md) |
+| A result says whether it used its reference, and what its rows cost. | [clients-10](../bugs/client/reference-missed-a-known-fate.md), [leads-4](../bugs/command/charge-left-out-a-row.md) |
+| A charter has the hashes of configs. | [stress-1](../bugs/history/large-link-never-crosses-a-thin-line.md) |
+| A config can be corrected. | [outside-6](../bugs/abci/config-slip-was-taken.md) |
+| Further holdings of an issued asset can be bought. | [apps-9](../bugs/execution/holdings-were-used-up.md) |
+| An application is told what growth is free. | [K68](../bugs/kit/free-growth-opened-the-reserve.md) |
 
-Each test in `internal/rules/order/format3_test.go` that is marked as a known bug shows it under format 2, and its absence under format 3.
+## Choices
+
+These were argued, and not measured.
+
+**A new network's format is in its genesis.** `adopt` must go on writing 2 for any other, or every old chain's first charter would change. A vote in `adopt` would have kept the genesis's encoding, but the operators had to go there anyway. An earlier release now refuses such a genesis at once, and does not dissent later.
+
+**Marks are a sibling in the receipt's path,** as outputs are. A flag in the status byte would have broken every reader of receipts at each account's first reference. Only readers of a part's whole results must change.
+A single's row is bought at ordering, and its result may come heights later. So the charge is kept in the placement and the leftover, and pinned by the head.
+
+**A proof is an argument,** and no seal. The new machine makes it offline, it never expires, and all voters send the same bytes. A remote signer signs only votes, so the council may vouch for a consensus key. An operator alone may not.
+
+**The council is handed over in two amendments.** To make the successor a party would have needed its seals on every vote. A mistyped operator needs no such rule, since the council can replace it.
+
+**The first 1,024 holdings stay free.** A price on all would have broken every bundle that works today.
+
+**Left out:** forgotten ranges of references (K101), since a row of bounded size cannot remember any number of gaps. And K100, which lies in the kit's results, and so needs no format.
+
+## Tests
+
+Those that call `awaitsFormat3` show a bug under format 2, and its absence under format 3.
 `TestNodeLegsOfFormat2KeepTheirResults` orders nearly 9,000 random transactions of node legs, and compares the roots with those that 5083a1bd computes.
+With the tag, `TestAChainOfTheFirstCharteredReleaseGoesOn` passes the motion on a chain of 5083a1bd, and has a new archive replay all of it.

@@ -57,6 +57,12 @@ func TestAProofOfKeysHoldsForOneCallOnly(t *testing.T) {
 		g.want(format.CodeBadCall, g.vote(0, forged))
 	}
 	g.enact(g.rotation("v0", 1, 2), g.addition("new", 3, 4, 5))
+
+	seat := genesis.Seat{Genesis: g.genesis.Hash(), Name: "v0", ConsensusKey: account(6), NodeKey: account(7)}
+	remote := leg("rotate", "v0", account(6), account(7), seat.Sign(keyOf(7)))
+	g.time = order.RotationPause.Milliseconds()
+	g.want(format.CodeBadCall, g.sign(operatorKey(0), remote))
+	g.enact(remote)
 }
 
 func TestAMistypedCouncilEndsNoGovernance(t *testing.T) {

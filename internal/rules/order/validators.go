@@ -66,12 +66,14 @@ func (t *sitting) add(_ format.Address, args format.Values) fault {
 }
 
 // checkProof rejects keys that have not signed a call's last argument, where the format asks for that.
+// The council may vouch for a consensus key, since one that a remote signer has made signs only votes.
 func (t *sitting) checkProof(v genesis.Validator, operator format.Address, args format.Values) fault {
 	if !t.hasFormat3() {
 		return nil
 	}
 	seat := genesis.Seat{Genesis: t.genesisHash, Name: v.Name, ConsensusKey: v.ConsensusKey, NodeKey: v.NodeKey, Operator: operator}
-	if !seat.IsProven([]byte(args[len(args)-1].Data)) {
+	proof := []byte(args[len(args)-1].Data)
+	if vouched := t.asCouncil && seat.IsSignedBy(proof, v.NodeKey); !vouched && !seat.IsSignedBy(proof, v.ConsensusKey, v.NodeKey) {
 		return reject(format.CodeBadCall, "the proof is not that of these keys, for this validator and network: some part of the call is mistyped")
 	}
 	return nil

@@ -6,7 +6,7 @@ With a pruned validator and an archive among its nodes, `reference` missed an ap
 
 It also said "there is no receipt" after `account give` had been rejected as `no_credit`. Ordering gives that code too, before the reference is used, and so a reference's history leaves all such results out.
 The client now looks for them among the account's newest 2,000 entries. It takes one only with evidence that it ran: a reason that only a node leg gives, or a place in the transcript of bundles.
-Beyond those the answer is still "not known". To close that, a result must say whether it used its reference, which is a change of format.
+Beyond those the answer is still "not known". [Format 3](../../decisions/format-3.md) closes that, since such a result says that it used its reference: `TestAReceiptShowsWhetherItUsedItsReference`.
 
 A reference whose transaction still waits now costs a call to each endpoint, and up to ten pages of history.
 

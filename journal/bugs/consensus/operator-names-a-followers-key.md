@@ -15,3 +15,6 @@ A proven key now leaves the followers and stays proven, and a node refuses a val
 **Cost.** None.
 
 **Tests.** `TestAFollowerKeepsAKeyThatAValidatorHasOnlyNamed`, `TestAValidatorThatIsStillListedAsAFollowerIsAValidator`, `TestAFollowerWhoseKeyACharterNamesStaysAFollower`.
+
+**The cause in the rules** is mended by [format 3](../../decisions/format-3.md): new keys sign the call, which also shows any slip in it. A key that only a remote signer holds then needs a motion.
+See `TestAnOperatorCannotNameKeysThatItDoesNotHold`, `TestAProofOfKeysHoldsForOneCallOnly` and `TestAmendProvesOnlyTheHomesKeysUnlessForced`.
