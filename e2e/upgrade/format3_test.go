@@ -58,6 +58,7 @@ func TestTheCouncilCorrectsAConfigThatKeptAnApplicationFromStarting(t *testing.T
 	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 1, 0)
 	n.EditGenesis(func(g *genesis.Genesis) { g.Applications[0].Config = json.RawMessage(`"a slip"`) })
 	ServeKV(KVStore(t, "socket"), n.Nodes...)
+	n.SetBlockInterval(genesis.MinBlockInterval)
 	late := n.Nodes[2]
 	Start(n.Nodes[:2]...)
 	pass := func(motion int, calls string) {
@@ -67,7 +68,7 @@ func TestTheCouncilCorrectsAConfigThatKeptAnApplicationFromStarting(t *testing.T
 	n.AwaitCharter(HasEveryOperator)
 	pass(1, `install kv 0 singles_only "{\"commited_reads\":true}", application kv state suspended, application ledger state suspended`)
 	pass(2, `application kv config "{\"committed_reads\":true,\"deterministic_prepare\":true}", application kv state running, `+
-		fmt.Sprintf("application ledger config %q, application ledger state running, application exchange state suspended", BuiltIn("ledger")[0].Config))
+		fmt.Sprintf("application ledger config %q, application ledger state running", BuiltIn("ledger")[0].Config))
 	AwaitReady(n.Nodes[:2]...)
 	height := ApplyKV(n, "count=1")
 	(&Books{Network: n}).Pay(n.Client)

@@ -7,6 +7,8 @@ import { actingFor, Feed, leg, Policy, query, Refused, Unsettled } from "../src/
 import { Chain } from "../src/net/chain.js";
 import { Fates } from "../src/net/fates.js";
 import { Router } from "../src/net/router.js";
+import { bodyFor } from "../src/signing.js";
+import { belongs } from "../src/verify/history.js";
 import { Verifier } from "../src/verify/verifier.js";
 import { alice, connect, dollars, genesis, key, newKey, patient, pay, reach, urls } from "./network.js";
 
@@ -49,6 +51,22 @@ test("the price before signing is the charge of the receipt, and what the accoun
   const price = await client.price(first, patient);
   await client.submit(first);
   assert.equal(before - (await credit()), price, "a first reference buys a row");
+});
+
+test("a receipt shows the row that it bought, and the reference that it used", async (t) => {
+  await client.price({ key: alice, legs: [pay(alice.address)] }, patient);
+  if (client.charter.format < 3) return t.skip("it needs charter format 3");
+  const [newcomer, poor] = [newKey(), newKey()];
+  await client.submit({ key: alice, legs: [pay(newcomer.address, 10n)] });
+  for (const [key, call, usedReference] of [[newcomer, pay(alice.address, 1n), false], [poor, leg("", "give", alice.address, 1n), true]] as const) {
+    const transaction = { key, legs: [call], reference: 1n };
+    const [price, receipt] = [await client.price(transaction, patient), await client.submit(transaction)];
+    assert.deepEqual(receipt.marks, { rowCharge: client.charter.prices.row, usedReference });
+    assert.equal(await client.charge(receipt, transaction, patient), price + client.charter.prices.row);
+    assert.ok(belongs({ account: key.address, reference: 1n }, { transaction: bodyFor(transaction, genesis.hash, 1n), receipt }));
+    const { settled } = await client.megablock({ ...patient, height: receipt.height });
+    assert.deepEqual(settled.find((s) => s.receipt.id === receipt.id)?.receipt.marks, receipt.marks);
+  }
 });
 
 test("many payments share signatures, and their keys and absent ones are proven", async () => {

@@ -48,8 +48,9 @@ func TestWorkIsReusedForNoRequestThatDiffersInAnyField(t *testing.T) {
 	sample := func() ExecuteRequest {
 		purse := format.Purse{}.WithAmount("X", 1).WithObligation(format.Obligation{Issuer: "a", Terms: "t"})
 		return ExecuteRequest{
-			Release: []Version{1},
-			Items:   []Item{{Legs: []Leg{{Call: []byte{1}, Purse: purse, Sender: new(format.Address)}}, LegGrowth: new(uint64)}},
+			FreeGrowth: new(uint64(1)),
+			Release:    []Version{1},
+			Items:      []Item{{Legs: []Leg{{Call: []byte{1}, Purse: purse, Sender: new(format.Address)}}, LegGrowth: new(uint64)}},
 		}
 	}
 	first, twin := sample(), sample()

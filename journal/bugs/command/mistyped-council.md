@@ -8,4 +8,6 @@ Every address of a motion now does, even with `--force`. Hexadecimal that the ho
 The sixteenth passed in `grant`, as an added validator's operator, with `--force`, in a genesis and in `keys/operator.address`. Now none of those, nor `account lock`, takes hexadecimal that the home does not know.
 A motion also takes that of an account with a row, which no slip has. A node's own keys, which commands print, are left to the checks of readiness and possession. It costs scripts that wrote hexadecimal an edit.
 
+Under [format 3](../../decisions/format-3.md) a new council must also accept, and the old one governs until then. That costs another 64 heights.
+
 Tests: `TestAMistypedCouncilEndsNoGovernance`, `TestANomineeGovernsOnceItHasAccepted`, `TestAMistypedAddressGetsNoPower`, `TestNoSlipInAStrangersAddressBecomesTheCouncil`, `TestNoHexadecimalSlipGetsAnOfficeOrAGrant` and `TestAnOperatorsAddressCannotBeMistypedHexadecimal`.
