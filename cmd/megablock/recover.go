@@ -26,7 +26,7 @@ func (c *cli) recoverCommand() *cobra.Command {
 		Short: "Let a validator that lost its signer's record vote on a stalled chain",
 		Long: `A validator that has lost the record of what its key signed sits out a few heights, and then votes again by itself.
 If such validators hold a third of the power or more, the others cannot commit those heights, and the chain stalls.
-It also stalls if it needs a validator whose machine has rebooted, while over a sixth of the power is silent.
+It also stalls if it needs a validator whose machine has rebooted, while over a sixth of the power is silent or does not vote.
 Only then is this command needed, and 'megablock status' says so. Stop the node, run it, and start the node, on each of those validators.
 It says what it assumes, and changes nothing until you confirm that. It deletes nothing.`,
 		Args: cobra.NoArgs,

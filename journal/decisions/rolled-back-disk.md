@@ -9,7 +9,7 @@ The argument that nothing could be done assumed that a node has only its disk an
 1. **The memo.** The last signed position goes to a file on a tmpfs, after the record is saved and before the signature leaves. If the record explains the memo, it is whole. Otherwise it is lost.
    The memo also names the position about to be signed, and one that the record has outrun is discarded: the key has run where that memo was out of sight, as by hand in place of systemd.
    No memo is written while the record is in doubt, or a kill would turn the doubt into proof.
-2. **Without a memo,** the key goes by its record once all have answered, or above the heights at which it can have signed.
+2. **Without a memo,** the key goes by its record only above the heights at which it can have signed. At first it also did once all had answered, which [let it sign twice](../bugs/consensus/rollback-that-nobody-shows.md).
 3. **Five sixths.** Otherwise the silent, together with half of all the power, must be no quorum. Then every quorum has a member that answered, is honest and remembers,
    while liars hold under a third, and liars and rolled-back keys at most half. So no decided height is hidden, and the node vouches.
 4. **It then recovers by itself,** since its votes at the open heights may have reached only the silent. It bars those rounds, opens beyond them and takes its lock from five sixths, as `recover-signer` does from all.
@@ -35,7 +35,7 @@ In 2,500 seeds it acted 364 times, keys made 181 openings by themselves, and all
 
 - **A mark of clean shutdown, or a boot ID on the disk.** The first is in the image, and the second survives the rollback of a volume.
 - **Signing at once after five sixths have answered.** That was the prototype. It leaves the fork that the model finds.
-- **Recovering even when all have answered** ([the patch](rolled-back-disk-always-recover.patch)). It would also cover votes that only liars remember.
+- **Recovering even when all have answered**, at first. It was adopted later. It would also cover votes that only liars remember.
   But a rebooted key then needs five sixths to *vote*, so one of four that answers and cannot vote halts the chain. 20 of the first 397 bare seeds failed for want of progress, with the same operator.
 
 ## What the simulation found later
@@ -50,5 +50,5 @@ In 2,500 seeds it acted 364 times, keys made 181 openings by themselves, and all
 
 ## What is left
 
-A key counts toward the faulty third if all answer and none shows its later votes, after a snapshot of memory, or if it has run on another machine since its memo.
+A key counts toward the faulty third after a snapshot of memory. [Stints](stints.md) notice that it has run on another machine since its memo.
 When many operators run `recover-signer --gone` one after another, each key still opens two rounds beyond the last.

@@ -27,5 +27,12 @@ The limit decides only when a recovery goes on, once all have answered. The bar 
 
 **Test.** `TestALateRecoverySoonJoinsOpeningsInAFarRound`. The two openings of `TestARecoveryAccusesNobodyOfARoundThatOthersShare` are now 50 rounds apart, so that there is still a wait to look at.
 
-**Still open.** A tester of this fix had four operators recover 12 s apart, with real processes and signers at round 76. The first opened alone, and the chain stood for 123 s: no other can open before it believes that round, so no third ever claims it.
-To believe a lone claim would let one liar bar any number of rounds for good. `TestALateRecoverySoonJoinsALoneOpeningInAFarRound` is expected to fail.
+## A lone opening
+
+A tester of that fix had four operators recover 12 s apart, with real processes and signers at round 76. The first opened alone, and the chain stood for 123 s: no other can open before it believes that round, so no third ever claims it (K4).
+
+**Fix.** What a false claim costs is the walk of those who remember, round by round. If every validator is near the claim, or has lost its record and will open there, nobody walks, and 512 rounds are believed in place of 64.
+
+**Cost.** When all have lost their records, a liar can give one height the waits of round 512: 13 s for a rest, and 210 s for a proposal. Beside validators that remember an early round the old limit stays, since the claim is then just what a liar would send.
+
+**Tests.** `TestALateRecoverySoonJoinsALoneOpeningInAFarRound` now has the tester's four recoveries. Its former script, with two validators that remember round 0, is `TestALoneFarOpeningIsNotBelievedBesideValidatorsThatRemember`.

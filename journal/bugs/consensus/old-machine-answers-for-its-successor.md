@@ -12,6 +12,6 @@ For reads, no answer renews the lease while the open height is the last of its r
 
 The keys are the machine's own word, so a thief of retired keys still counts as faulty there.
 
-**Cost.** If the chain needs a validator that reboots at just that height, while over a sixth moves to other machines, it waits for an operator (keys-6; `TestRebootsAtTheLastHeightBeforeAMoveNeedNoOperator` is marked). To let it sign that one height would pass over a witness again. While the chain stands there for over 5 s, no node answers for the newest state.
+**Cost.** If the chain needs a validator that reboots at just that height, while over a sixth moves to other machines, it [waits 15 s](reboots-before-a-move.md). While the chain stands there for over 5 s, no node answers for the newest state.
 
 **Tests.** `TestAnOldMachineEndsNoRecovery`, `TestAKeyThatIsAboutToRetireIsNoWitnessForItsSuccessor`, `TestTheWordOfARosterThatIsEndingRenewsNoLease`. `TestABlackoutAtTheLastHeightOfAKeyThatIsReplacedInPlaceNeedsNoOperator` and `TestAnEarlierReleaseIsStillGreeted` guard the cost.

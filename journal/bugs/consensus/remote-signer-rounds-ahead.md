@@ -23,6 +23,13 @@ A halting validator reports that it does not vote.
 
 **Still open.** A local key has no second memory, and [can still sign again in forgotten rounds](recovery-in-forgotten-rounds.md).
 
-And refusals are not signed, so a stranger who takes the signer's place during a recovery, on an open port without `signer.key`, raises the bar for as long as it stays. The bar is saved, and the others must walk there.
-`TestAStrangerAtAnOpenSignersPortBarsNoRound` is expected to fail. No fix was built. To believe only a signer whose identity is pinned would bring the first bug back for CometBFT's `priv_val_server` over TCP, which makes a new identity at each start.
-Nor can a caller be asked to prove that it holds the key, since it signs only votes and proposals, and a true signer refuses those in the rounds in question.
+## A stranger raised the bar
+
+Refusals are not signed, so a stranger who took the signer's place on an open port raised the saved bar by eight rounds a second, and the others had to walk there (K3).
+
+**Fix.** A refusal now moves only the round that the same connection is asked for next. The record's bar rises once an opening has been signed, to that round.
+To believe only a pinned signer would have brought the first bug back for `priv_val_server`, which has a new identity at each start.
+
+**Cost.** A signer that connects anew is asked from the bar again.
+
+**Test.** `TestAStrangerAtAnOpenSignersPortBarsNoRound`.

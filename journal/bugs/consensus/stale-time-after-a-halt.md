@@ -11,7 +11,8 @@ The third is for a halt that begins when most precommits of the open height are 
 
 - The wall clock only ever spares a height. To refuse by it would let one wrong clock beside an outage stop all ordering. Without it, each restart would refuse three good blocks.
 - A proposer that has waited ignores its clock. Otherwise a needed voter with a fast clock would refuse the third height, which causes the next pause, for ever.
-- Each pause doubles the wait that counts as the next, until 16 heights have been quick. Otherwise a network whose heights all take over 5 s would order nothing.
+- From the second pause in a row, each doubles the wait that counts as the next, until heights that could take work have been quick. Otherwise a network whose heights all take over 5 s would order nothing.
+  At first every pause did, for 16 heights, so a second halt as long as the first went unnoticed. That was found by reading.
 
 **Cost.** Three empty heights after a pause, and two at a launch long after the genesis's time. A bundle that waits loses those.
 

@@ -1,0 +1,15 @@
+# A validator that failed back from a spare machine signed twice
+
+**Found by.** It was listed as a limit (K44). A model-run test of the known limits at 5083a1bd showed it on real processes, with nothing restored.
+
+**How it showed.** A validator moved to a spare by the documented backup, which cast a vote that one peer saw. The first machine started again, heard the other peers first, and voted at the same position.
+
+**Cause.** Its disk and its memo were both whole, and neither can know of another machine.
+
+**Fix.** [Stints](../../decisions/stints.md): peers save which run has greeted them, and show a later one to the machine that comes back. They also void the memo of `init` if a backup's keys were unpacked over that home.
+
+**Cost.** A fail-back counts as a reboot. A greeting is 74 bytes longer, and the first of each boot costs the peer a sync.
+
+**Tests.** `TestAKeyDoesNotSignAgainWhatItHasSignedOnASpareMachine`, `TestALiarCannotVoidAMemoWithAStint`.
+
+**Still open.** `TestAFailBackIsNoticedAlthoughOnlyALiarHasMetBothMachines` is expected to fail.
