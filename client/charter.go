@@ -20,13 +20,16 @@ import (
 func (v *Verifier) Charters() []*genesis.Charter { return v.book.Charters() }
 
 // Links verifies consecutive encoded links, and keeps their charters. Links are counted from 0,
-// and it skips those that it has.
+// and it skips those that it has, unless one proves the last of them void.
 func (v *Verifier) Links(first int, links ...[]byte) error {
 	v.verifying.Lock()
 	defer v.verifying.Unlock()
 	v.linking.Lock()
 	defer v.linking.Unlock()
 	for i, link := range links {
+		if first+i == len(v.book.Charters())-1 {
+			v.disownFor(link)
+		}
 		if first+i < len(v.book.Charters()) {
 			continue
 		}
@@ -37,6 +40,8 @@ func (v *Verifier) Links(first int, links ...[]byte) error {
 		if err != nil {
 			return unverifiable("link %d: %w", first+i, err)
 		}
+		parsed, _ := format.ParseLink(link) // It has been verified.
+		v.announced = append(v.announced, slices.Clone(parsed.Certificate))
 		v.review(charter)
 		if v.entered != nil {
 			v.unsaved = append(v.unsaved, slices.Clone(link))
@@ -95,6 +100,16 @@ func (c *Client) knownTerms(ctx context.Context, l *link, r reading) (*Terms, er
 	return r.terms(response.Msg)
 }
 
+const bothHashes = 2 * len(format.Hash{})
+
+// splitHashes returns the two hashes of a node's root, or zeros.
+func splitHashes(hashes []byte) (head, charter format.Hash) {
+	if len(hashes) == bothHashes {
+		head, charter = format.Hash(hashes), format.Hash(hashes[len(head):])
+	}
+	return head, charter
+}
+
 var errLinkMissing = unverifiable("the links stop short of the newest charter")
 
 func (r reading) terms(reply *apiv1.GetLinksResponse) (*Terms, error) {
@@ -102,17 +117,13 @@ func (r reading) terms(reply *apiv1.GetLinksResponse) (*Terms, error) {
 	if err != nil {
 		return nil, err
 	}
-	const both = 2 * len(format.Hash{})
-	var head, charter format.Hash
-	if hashes := reply.GetNodeHashes(); len(hashes) == both {
-		head, charter = format.Hash(hashes), format.Hash(hashes[len(head):])
-	}
+	head, charter := splitHashes(reply.GetNodeHashes())
 	// Only the head itself shows that there is no charter. It is longer than a tag and two hashes.
 	plain := charter == format.Hash{}
 	if plain {
 		head = format.Sum(reply.GetHead())
 	}
-	if format.NodeRoot(head, charter) != verified.Manifest.Node.Root || plain && len(reply.GetHead()) <= 1+both {
+	if format.NodeRoot(head, charter) != verified.Manifest.Node.Root || plain && len(reply.GetHead()) <= 1+bothHashes {
 		return nil, unverifiable("the charter of height %d is not the certified one", reply.GetHeight())
 	}
 	book := r.verifier.book

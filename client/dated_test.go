@@ -25,7 +25,9 @@ import (
 // A dynasty is a network whose validators keep their keys, and change their powers. Its founder begins with 7 of 10.
 type dynasty struct {
 	*genesis.Book
-	links [][]byte
+	links   [][]byte
+	time    int64 // what its certificates add to the first millisecond
+	signers []int // those of its certificates, unless all
 }
 
 func newDynasty() *dynasty {
@@ -53,7 +55,7 @@ func (d *dynasty) manifest(height format.Height, results format.Results) *format
 }
 
 func (d *dynasty) certify(m *format.Manifest, signers ...int) []byte {
-	return certificatetest.SignFor(d.Era(m.Height).Roster, certificatetest.Key, d.Genesis(), m, 1, signers...)
+	return certificatetest.SignFor(d.Era(m.Height).Roster, certificatetest.Key, d.Genesis(), m, 1+d.time, slices.Concat(signers, d.signers)...)
 }
 
 func (d *dynasty) at(height format.Height) []any {
@@ -133,7 +135,7 @@ func (c chronicler) results() format.Results {
 func (c chronicler) GetLinks(_ context.Context, r *connect.Request[apiv1.GetLinksRequest]) (*connect.Response[apiv1.GetLinksResponse], error) {
 	hash := c.Newest().Hash()
 	return connect.NewResponse(&apiv1.GetLinksResponse{
-		Links: c.links[r.Msg.GetFirst():], Height: 500, Certificate: c.certify(c.manifest(500, nil)), NodeHashes: append(make([]byte, len(hash)), hash[:]...),
+		Links: c.links[min(int(r.Msg.GetFirst()), len(c.links)):], Height: 500, Certificate: c.certify(c.manifest(500, nil)), NodeHashes: append(make([]byte, len(hash)), hash[:]...),
 	}), nil
 }
 

@@ -31,7 +31,7 @@ func (c *Client) ReadKeys(ctx context.Context, application string, keys [][]byte
 		return answers, nil
 	}
 	// The first call fixes the height.
-	done, err := c.readSome(ctx, part, keys[:fitOneCall(keys)], answers, o)
+	done, err := c.readSome(ctx, application, part, keys[:fitOneCall(keys)], answers, o)
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +42,7 @@ func (c *Client) ReadKeys(ctx context.Context, application string, keys [][]byte
 		from, to := done, done+fitOneCall(keys[done:])
 		calls.Go(func() (err error) {
 			for read := 0; from < to && err == nil; from += read {
-				read, err = c.readSome(ctx, part, keys[from:to], answers[from:], o)
+				read, err = c.readSome(ctx, application, part, keys[from:to], answers[from:], o)
 			}
 			return err
 		})
@@ -66,11 +66,11 @@ func fitOneCall(keys [][]byte) int {
 }
 
 // readSome fills in the answers for the first of the keys, at least one, and returns their number.
-func (c *Client) readSome(ctx context.Context, part format.Part, keys [][]byte, into []Answer, o ReadOptions) (int, error) {
+func (c *Client) readSome(ctx context.Context, application string, part format.Part, keys [][]byte, into []Answer, o ReadOptions) (int, error) {
 	if err := c.orient(ctx, o); err != nil {
 		return 0, err
 	}
-	r, application := c.newReading(o), c.verifier.book.Newest().Applications[part].Name
+	r := c.newReading(o)
 	request := &apiv1.QueryRequest{Application: application, Keys: keys, Height: uint64(r.exact), MinHeight: uint64(r.least), Proof: r.proof()}
 	answers, err := ask(ctx, c, o, func(ctx context.Context, l *link) ([]Answer, error) {
 		response, err := l.service.Query(ctx, connect.NewRequest(request))

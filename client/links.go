@@ -125,7 +125,10 @@ func (c *Client) takeLinks(ctx context.Context, l *link, least format.Height) (*
 	if err != nil {
 		return nil, err
 	}
-	return response.Msg, c.verifier.Links(first, response.Msg.GetLinks()...)
+	if err = c.verifier.Links(first, response.Msg.GetLinks()...); len(c.verifier.Charters()) == first {
+		c.reconsider(ctx, l, response.Msg)
+	}
+	return response.Msg, err
 }
 
 // fetchLinks asks until some endpoint has supplied a link. One that has none is not at fault.

@@ -53,9 +53,11 @@ type Verifier struct {
 	top     *Certificate
 	doubted []*Certificate
 
-	book    *genesis.Book
-	linking sync.Mutex // held, after verifying, while links are added to it
-	unsaved [][]byte   // the last of its links; guarded by linking
+	book      *genesis.Book
+	linking   sync.Mutex      // held, after verifying, while links are added to it
+	unsaved   [][]byte        // the last of its links; guarded by linking
+	announced [][]byte        // the certificate of each link; guarded by linking
+	forgot    func(index int) // unless nil, hears of a link that has turned out to be void
 	// lacking is called when a certificate names an unknown roster, and entered for each new highest height. Either may be nil.
 	lacking, entered func()
 	searches         singleflight.Group
@@ -174,20 +176,23 @@ func (v *Verifier) review(charter *genesis.Charter) {
 // isDated reports whether a certificate's signers have so little power today that none of them need be honest.
 func (v *Verifier) isDated(c *Certificate) bool {
 	then, now := v.book.Era(c.Manifest.Height), v.book.Era(max(v.Height(), v.book.Reached()))
-	if then == now {
-		return false
-	}
+	return then != now && powerIn(now.Roster, then.Roster, c.Signers) <= now.Roster.Total()/3
+}
+
+// powerIn returns the power that the keys of some slots of an earlier roster have in another.
+func powerIn(roster, earlier genesis.Roster, slots []int) (power int64) {
 	signed := map[format.Address]bool{}
-	for _, slot := range c.Signers {
-		signed[then.Roster[slot].ConsensusKey] = true
+	for slot, validator := range earlier {
+		if slices.Contains(slots, slot) {
+			signed[validator.ConsensusKey] = true
+		}
 	}
-	var power int64
-	for _, validator := range now.Roster {
+	for _, validator := range roster {
 		if signed[validator.ConsensusKey] {
 			power += validator.Power
 		}
 	}
-	return power <= now.Roster.Total()/3
+	return power
 }
 
 // Receipt verifies an encoded receipt with the certificate of its height. Its outputs, if it

@@ -1,39 +1,58 @@
 package client
 
 import (
+	"os"
+	"slices"
 	"testing"
+	"time"
 
-	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
-	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
+	ts "tidewater.example/megablock/internal/base/typescripttest"
 )
 
-// The void amendment changes a power and retires no key, so the true link is signed by a quorum that the client still trusts.
 func TestAClientThatHasSavedAVoidLinkFollowsTheTrueChain(t *testing.T) {
-	bug := knownbug.Expect(t, "a client keeps a saved link that --void-above has voided, and cannot follow the true chain")
-	s := newSuccession(t)
-	void := s.genesis.Charter()
-	void.Format, void.Previous, void.Start, void.Roster[0].Power = genesis.Format, s.genesis.Hash(), handover-1, 2
-	m := &format.Manifest{Height: void.Start - genesis.Notice, Node: format.SubBlock{Root: format.NodeRoot(format.Hash{1}, void.Hash())}}
-	link := format.Link{Certificate: sealed(s.genesis, s.genesis.Roster(), certificatetest.Key, m), Head: format.Hash{1}, Charter: void.Encode()}
-	run := func(dir string, link []byte, height format.Height, certificate []byte) error {
-		c := must.Get(New(Config{Genesis: s.genesis, Dir: dir}))
-		defer c.Close()
-		if err := c.verifier.Links(0, link); err != nil {
-			return err
-		}
-		_, err := c.verifier.Certificate(height, certificate)
-		return err
-	}
-	dir := t.TempDir()
-	must.Do(run(dir, link.Encode(), void.Start, sealed(s.genesis, void.Roster, certificatetest.Key, &format.Manifest{Height: void.Start})))
-
-	if err := run(t.TempDir(), s.link, handover, s.current(handover)); err != nil {
-		t.Fatalf("a client that has saved nothing: %v", err)
-	}
-	if err := run(dir, s.link, handover, s.current(handover)); err != nil {
-		bug.Errorf("after a restart, and given the true link: %v", err)
+	for name, c := range map[string]struct {
+		replaced bool  // by another amendment
+		time     int64 // of the second chain's heights; the first one's is 0
+		signers  []int
+		follows  bool
+	}{
+		"no amendment since":           {time: 5, follows: true},
+		"another amendment":            {replaced: true, time: 5, follows: true},
+		"the void chain, shown again":  {replaced: true},
+		"a founder without its powers": {time: 5, signers: []int{0}},
+		"that founder's own amendment": {replaced: true, time: 5, signers: []int{0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Setenv("XDG_CACHE_HOME", t.TempDir())
+			first, second, dir := newDynasty(), newDynasty(), t.TempDir()
+			first.amend(100)
+			second.amend(100)
+			first.amend(200, 1)
+			if second.time, second.signers = c.time, c.signers; c.replaced {
+				second.amend(210, 9)
+			}
+			for _, d := range []*dynasty{first, second} {
+				g, follows := *d.Genesis(), d == first || c.follows
+				g.Validators = slices.Clone(g.Validators)
+				for i := range g.Validators {
+					g.Validators[i].API = chronicler{dynasty: d}.serve(t)
+				}
+				config := Config{Genesis: &g, Dir: dir, Retry: Retry{After: time.Hour, Tries: 4}}
+				client := must.Get(New(config))
+				terms, err := client.Terms(t.Context(), ReadOptions{})
+				if client.Close(); follows != (err == nil) || follows && terms.InForce.Hash() != d.Newest().Hash() {
+					t.Fatalf("got %+v, %v", terms, err)
+				}
+				if _, err := os.Stat(config.linkDir().path(1)); (err == nil) != (len(d.links) == 2 || !follows) {
+					t.Errorf("the second link's file: %v", err)
+				}
+				if follows {
+					ts.Concludes(t, d.Newest().Hash().String(), &g, 0, ts.Question{"sync"})
+				} else {
+					ts.Concludes(t, "^Unanswered", &g, 0, ts.Question{"sync", ts.Briefly})
+				}
+			}
+		})
 	}
 }

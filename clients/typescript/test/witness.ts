@@ -102,9 +102,9 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
       }
     });
   },
-  sync: async () => {
+  sync: async (timeoutMs: number = patient.timeoutMs) => {
     const c = client();
-    return [await c.sync(), c.charter.hash];
+    return [await c.sync({ timeoutMs }), c.charter.hash];
   },
 });
 

@@ -4,6 +4,7 @@ import { empty, equal } from "../format/bytes.js";
 import { decodeReceipt } from "../format/results.js";
 import type { SignedTransaction } from "../format/transaction.js";
 import type { Certificate as Encoded, Receipt as Sent } from "../gen/megablock/api/v1/api_pb.js";
+import type { GetLinksResponse } from "../gen/megablock/api/v1/charter_pb.js";
 import { type Certificate, digestOf, verifyCertificate } from "../verify/certificate.js";
 import { holderSignedExpiry, verifySignatures } from "../verify/history.js";
 import { type Receipt, type Verifier, verifyReceipt } from "../verify/verifier.js";
@@ -47,14 +48,38 @@ export class Chain {
   /** Learns a node's newest height, and all charters up to there, unless that is below the least. */
   async follow(node: Node, timeoutMs?: number, least?: number): Promise<void> {
     for (const { verifier } = this; ; ) {
-      const [first, began] = [verifier.charters.length - 1, performance.now()];
+      const [first, newest, began] = [verifier.charters.length - 1, verifier.newest, performance.now()];
       const reply = await whileLinksCome(node, (signal) => node.api.getLinks({ first }, { timeoutMs, signal }));
       node.roundTripMs = performance.now() - began;
-      reply.links.forEach((link, i) => verifier.addLink(first + i, link));
+      try {
+        reply.links.forEach((link, i) => verifier.addLink(first + i, link));
+      } catch (error) {
+        if (!(await this.#reconsider(node, first, reply))) throw error;
+      }
+      if (reply.links.length === 0) await this.#reconsider(node, first, reply);
+      if (verifier.charters[first] !== newest) continue; // it was void
       if (reply.links.length > 0) continue; // there may be more
       if (reply.height < Math.max(least ?? verifier.height, Math.min(verifier.newest.start, verifier.height))) return; // it has no news
       return verifier.checkComplete(first, verifier.certificate(Number(reply.height), reply.certificate), reply.nodeHashes, reply.head);
     }
+  }
+
+  /** Looks into a reply that has added no link, and whose newest charter may not be the client's. Resolves with whether that was void. */
+  async #reconsider(node: Node, links: number, { certificate, nodeHashes }: GetLinksResponse): Promise<boolean> {
+    const { verifier } = this;
+    const [{ charters, newest }, named] = [verifier, nodeHashes.subarray(32)];
+    if (links < 2 || charters.length !== links + 1 || named.length !== 32) return false;
+    if (equal(named, charters[links - 1].hash)) {
+      try {
+        verifier.disown(certificate, nodeHashes, () => true);
+      } catch {
+        // The node may only be behind.
+      }
+    } else if (!charters.some((charter) => equal(charter.hash, named))) {
+      const reply = await whileLinksCome(node, (signal) => node.api.getLinks({ first: links - 1 }, { signal }));
+      reply.links.forEach((link, i) => verifier.addLink(links - 1 + i, link));
+    }
+    return charters[links] !== newest;
   }
 
   /** Verifies a certificate that a node has sent, which may be of validators that the client has yet to hear of. */

@@ -1,6 +1,6 @@
 import { type shelf, verify } from "#platform";
 import { proven } from "../errors.js";
-import { concat, decode, equal, hash, hex, tag } from "../format/bytes.js";
+import { concat, decode, empty, equal, hash, hex, tag } from "../format/bytes.js";
 import { type Charter, decodeCharter, type Genesis, powerOf, type Validator } from "../format/genesis.js";
 import { type Claim, decodeOutputs, encodeLapse, hasOutputs, type Marks, marksOf, nodePart, type Outcome, type Output, type Place, resultsRoot } from "../format/results.js";
 import { expiryOf } from "../format/transaction.js";
@@ -37,6 +37,12 @@ const sameValidators = ({ validators: a }: Charter, { validators: b }: Charter) 
 
 const sameVoters = (a: Charter, b: Charter) => equal(validatorsHash(a), validatorsHash(b));
 
+/** The validators of a charter that have the keys of some signers of an earlier one. */
+function signersIn({ validators }: Charter, earlier: Charter, signers: string[]): Validator[] {
+  const keys = new Set(earlier.validators.filter((v) => signers.includes(v.name)).map((v) => hex(v.consensusKey)));
+  return validators.filter((v) => keys.has(hex(v.consensusKey)));
+}
+
 /** All that has been proven from a genesis: its charters, and recent certificates. It needs no network. */
 export class Verifier {
   /** The genesis, and then each charter. */
@@ -50,6 +56,8 @@ export class Verifier {
   readonly #certificates = new Map<number, { certificate: Certificate; digest: Uint8Array }>();
   /** The links of the last charters, which the shelf lacks. */
   #unsaved: Uint8Array[] = [];
+  /** The header time of each link. */
+  readonly #announced: number[] = [];
 
   /** With a shelf it starts from the validators that earlier runs have seen take over, and verifies their links again. */
   constructor(readonly genesis: Genesis, private readonly kept?: typeof shelf) {
@@ -116,10 +124,12 @@ export class Verifier {
   addLink(index: number, sent: Uint8Array): void {
     const link = Uint8Array.from(sent); // A view would keep the whole reply in memory.
     const [encoded, head, bytes] = decode(link, (r) => [r.bytes(), r.raw(32), r.raw(r.left)]);
+    const rival = index === this.charters.length - 2 && !equal(this.newest.hash, hash(bytes));
+    if (rival) this.disown(encoded, concat(head, hash(bytes)), () => equal(decodeCharter(bytes).previous, this.charters[index].hash));
     const known = this.charters.at(index + 1);
     if (known) return proven(equal(known.hash, hash(bytes)), "the link is of another charter than the one proven before");
     const before = this.newest;
-    const { height, node } = verifyCertificate(encoded, this.genesis.hash, () => before);
+    const { height, node, headerTime } = verifyCertificate(encoded, this.genesis.hash, () => before);
     proven(equal(node.state, hash(tag("N"), head, hash(bytes))), "the link's height did not announce its charter");
     const charter = decodeCharter(bytes); // only now, since a false one could fill the memory
     proven(equal(charter.previous, before.hash), "the link does not follow the charter before");
@@ -127,6 +137,7 @@ export class Verifier {
     charter.validators.forEach((v, slot) => (v.api ||= this.genesis.validators[slot]?.api ?? ""));
     this.charters.push(charter);
     this.#unsaved.push(link);
+    this.#announced.push(headerTime);
 
     if (!sameVoters(before, charter)) {
       // Whatever the old validators signed from here on has lost its worth.
@@ -138,12 +149,32 @@ export class Verifier {
     this.chartersKnown = height;
   }
 
+  /**
+   * Forgets the newest charter, which a recovery has voided, if a quorum of its own validators has since certified a node's root that excludes it.
+   * So retired keys cannot lead the client back.
+   */
+  disown(encoded: Uint8Array, nodeHashes: Uint8Array, excludes: () => boolean): void {
+    const [before, last] = this.charters.slice(-2);
+    const word = verifyCertificate(encoded, this.genesis.hash, () => before);
+    const quorum = 3n * powerOf(signersIn(last, before, word.signers)) > 2n * powerOf(last.validators);
+    const later = word.height >= before.start && word.headerTime > this.#announced[this.#announced.length - 1];
+    if (!quorum || !later || !equal(word.node.state, hash(tag("N"), nodeHashes)) || !excludes()) return;
+    for (const list of [this.charters, this.#unsaved, this.#announced]) list.pop();
+    this.#certificates.clear();
+    this.#highest.clear();
+    this.height = this.chartersKnown = 0;
+    this.#reach(word.height);
+    try {
+      this.kept?.write(this.#nameOf(this.#announced.length), empty);
+    } catch {
+      // The next run then finds it void again.
+    }
+  }
+
   /** Whether a certificate's signers have so little power today that none of them need be honest. */
   isDated({ height, signers }: Certificate): boolean {
     const [then, now] = [this.charterAt(height), this.charterAt(this.height)];
-    if (then === now) return false;
-    const keys = new Set(then.validators.filter((v) => signers.includes(v.name)).map((v) => hex(v.consensusKey)));
-    return !this.includesHonest(now.validators.filter((v) => keys.has(hex(v.consensusKey))));
+    return then !== now && !this.includesHonest(signersIn(now, then, signers));
   }
 
   /** Verifies that as of a certificate there were just so many links. */

@@ -1,0 +1,15 @@
+# A client kept an amendment that a recovery had voided
+
+Found by a model-run test of the fixes after 5083a1bd. A client that had verified a link kept it for good, so that retired keys cannot lead it back. After `--void-above` it then refused the true chain, or showed the void terms.
+
+Both clients now give up their newest link for a certificate that
+
+- is valid without it, and has the charter before it or a rival in its node's root;
+- has a later time than the link, so that nobody can replay the void chain;
+- is signed by a quorum of the link's own validators, so that retired keys gain nothing.
+
+To take a third's unsigned word was not built: whoever is on the path could give it. It costs one more call when a node names a charter and does not supply it.
+
+If the void amendment took so much power from the true validators that they are no quorum under it, the true chain looks exactly like a forgery by retired keys. No client can tell them apart, and its links must be deleted by hand. So they must if two amendments, or a network's first charter, were voided.
+
+Test: `TestAClientThatHasSavedAVoidLinkFollowsTheTrueChain`.
