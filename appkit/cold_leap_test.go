@@ -13,7 +13,6 @@ import (
 
 	"tidewater.example/megablock/appkit/internal/store"
 	"tidewater.example/megablock/internal/base/codec"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -49,7 +48,6 @@ func (f coldFile) ReadAt(b []byte, offset int64) (int, error) {
 // See journal/bugs/kit/leap-on-cold-pages.md.
 func TestALeapRequestsItsColdPagesTogether(t *testing.T) {
 	const accounts, written = 12_000, 600
-	bug := knownbug.Expect(t, "a leap waits for the disk once for each cold key")
 	key := func(i int) []byte { return fmt.Append(nil, "account", i) }
 	disk := &coldDisk{FS: vfs.NewMem()}
 	h := &Host{store: must.Get(store.Open(store.Options{
@@ -74,6 +72,6 @@ func TestALeapRequestsItsColdPagesTogether(t *testing.T) {
 		t.Fatalf("the script has failed: %d keys took only %d reads", written, reads)
 	}
 	if 4*requests < 3*reads {
-		bug.Errorf("it read %d pages, and had requested %d", reads, requests)
+		t.Errorf("it read %d pages, and had requested %d", reads, requests)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
@@ -42,8 +43,11 @@ func (h *Host) Apply(_ context.Context, parent protocol.Version, writes []byte) 
 	if err != nil {
 		return 0, err
 	}
-	r := codec.NewReader(writes)
-	for r.Len() > 0 {
+	r, fetch := codec.NewReader(writes), h.store.Paged()
+	for i := 0; r.Len() > 0; i++ {
+		if fetch != nil && i%writesAhead == 0 {
+			fetchFirst(fetch, writes[len(writes)-r.Len():])
+		}
 		key, value := r.Bytes(trie.MaxKeyBytes, "key"), r.Bytes(trie.MaxValueBytes, "value")
 		if len(key) == 0 || string(key) == proof.AnchorKey {
 			r.Fail("a key that no application can write")
@@ -58,4 +62,20 @@ func (h *Host) Apply(_ context.Context, parent protocol.Version, writes []byte) 
 	draft.EndItem(true)
 	version, _, err := draft.Finish()
 	return version, err
+}
+
+// writesAhead is how many writes have their pages read together. The cache holds far more.
+const writesAhead = maxReaders * trie.MaxExpected
+
+// fetchFirst reads the pages of the first writes, each of which needs the size of the value that it replaces.
+func fetchFirst(fetch func(keys [][]byte), writes []byte) {
+	keys := make([][]byte, 0, writesAhead)
+	for r := codec.NewReader(writes); r.Len() > 0 && len(keys) < writesAhead; r.Bytes(trie.MaxValueBytes, "value") {
+		keys = append(keys, r.Bytes(trie.MaxKeyBytes, "key"))
+	}
+	var readers sync.WaitGroup
+	for keys := range slices.Chunk(keys, trie.MaxExpected) {
+		readers.Go(func() { fetch(keys) })
+	}
+	readers.Wait()
 }

@@ -19,7 +19,7 @@ This is not the known issue of a backlog whose pages are read twice. The other v
 
 **Test.** `TestALeapRequestsItsColdPagesTogether` counts 565 reads of pages, of which none was requested beforehand.
 
-**Mend.** [The patch](leap-on-cold-pages.patch) reads the pages of each 1,024 writes together, and removes the test's mark. The kit's tests pass with it. It is not applied, since the product was frozen for its last checks.
+**Mend.** `Host.Apply` now reads the pages of each 1,024 writes together (K18). That waited as a patch while the product was frozen, and the figures below are from then.
 
 In each of those two runs we killed the validator again after 40 s, and had switched the patch on by then. Other work shared the machine and its disk.
 
