@@ -9,11 +9,11 @@ import (
 	"tidewater.example/megablock/format"
 )
 
-// Whatever peers ask, pruning lags behind the retention by no more than maxHeldBytes and the heights
-// of maxHeldTime, and not at all on a disk that is [Store.nearlyFull].
+// Whatever peers ask, pruning lags behind the retention by no more than maxHeldBytes or one part in
+// heldShare of the free space, whichever is more, and not at all on a disk that is [Store.nearlyFull].
 const (
 	maxHeldBytes = 1 << 30
-	maxHeldTime  = 10 * time.Minute
+	heldShare    = 4
 	// holdLease is how long a hold lasts unless it is renewed.
 	holdLease = time.Minute
 )
@@ -56,12 +56,11 @@ func (h *holds) heights() (heights []format.Height) {
 // by itself, so one that is out of bounds costs the others nothing.
 func (s *Store) lastUnheld(held extent, doomed format.Height) (format.Height, error) {
 	unheld := doomed
-	most := format.Height(maxHeldTime / max(s.genesis.BlockInterval.Duration, time.Millisecond))
 	for _, height := range s.holds.heights() {
 		if !held.whole(height + 1) { // It came too late. What is left may serve the peer's next snapshot.
 			height = max(height, held.base())
 		}
-		if height >= unheld || doomed-height > most || s.nearlyFull() {
+		if height >= unheld || s.nearlyFull() {
 			continue
 		}
 		kept, err := s.volumeAbove(held, doomed)
@@ -72,7 +71,7 @@ func (s *Store) lastUnheld(held extent, doomed format.Height) (format.Height, er
 		if err != nil {
 			return 0, err
 		}
-		if with-kept <= maxHeldBytes {
+		if usage, _ := s.diskUsage(); with-kept <= max(maxHeldBytes, int64(usage.AvailBytes/heldShare)) {
 			unheld = height
 		}
 	}

@@ -15,8 +15,18 @@ import (
 
 func TestPeersHoldHeightsOnlyWithinBounds(t *testing.T) {
 	t.Parallel()
-	const most = 20 // heights in maxHeldTime
-	const last, doomed = minHeights + 2*most, 2 * most
+	const last, doomed = minHeights + 40, 40
+	holdLarge := func(bytes int64, free uint64) func(*fixture) {
+		return func(f *fixture) {
+			f.Hold(1, 25)
+			f.Hold(2, 30)
+			f.diskUsage = func() (vfs.DiskUsage, error) { return vfs.DiskUsage{AvailBytes: free}, nil }
+			large := *must.Get(f.summary(26))
+			large.bytes += bytes
+			f.summaries.forget(func(height format.Height) bool { return height == 26 })
+			f.summaries.put(26, &large)
+		}
+	}
 	for _, c := range []struct {
 		name string
 		ask  func(f *fixture)
@@ -30,9 +40,9 @@ func TestPeersHoldHeightsOnlyWithinBounds(t *testing.T) {
 			f.Hold(1, 25)
 			f.holds.byPeer[1] = hold{25, f.holds.byPeer[1].until.Add(-holdLease - time.Second)}
 		}, doomed},
-		{"the oldest that may be held", func(f *fixture) { f.Hold(1, doomed-most) }, doomed - most},
-		{"too old", func(f *fixture) { f.Hold(1, doomed-most-1) }, doomed},
-		{"too old, beside another", func(f *fixture) { f.Hold(1, 1); f.Hold(2, 25) }, 25},
+		{"the oldest", func(f *fixture) { f.Hold(1, 1) }, 1},
+		{"under a quarter of the free space", holdLarge(9<<30, 40<<30), 25},
+		{"over a quarter, beside another", holdLarge(10<<30, 40<<30), 30},
 		{"too late", func(f *fixture) { f.Hold(1, 25); f.check(f.Prune()); f.Hold(1, 1) }, 25},
 		{"too many bytes", func(f *fixture) {
 			f.Hold(1, 25)
@@ -48,7 +58,7 @@ func TestPeersHoldHeightsOnlyWithinBounds(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			g := historytest.Genesis(4, 3, window)
-			g.BlockInterval.Duration = maxHeldTime / most
+			g.BlockInterval.Duration = 30 * time.Second
 			chain, f := historytest.NewChain(g), open(t, g, vfs.NewMem(), Retention{Age: time.Second})
 			for chain.Height() < last {
 				f.add(chain.Next(nil))

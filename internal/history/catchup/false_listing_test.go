@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/history/heights"
@@ -30,7 +29,6 @@ func (w overstated) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, me
 // The API refuses the beginning of every history for as long as the height below the oldest is sought.
 func TestOneLiarCannotKeepAHistoryFromHavingABeginning(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	bug := knownbug.Expect(t, "a node refuses the beginning of each history while one peer lists older heights that it never serves")
 	for lies, wait := range map[bool]time.Duration{false: 30 * time.Second, true: backfillPatience + time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
 			w := newPrunedWorld(t, false)
@@ -39,11 +37,13 @@ func TestOneLiarCannotKeepAHistoryFromHavingABeginning(t *testing.T) {
 			config.Network = overstated{w, lies}
 			s := New(config)
 			t.Cleanup(s.replay.close)
-			backfillFor(t, s, wait)
+			if left := backfillFor(t, s, wait); lies && left == 0 {
+				t.Error("the backfill has given the peer up")
+			}
 			switch below := s.history.Oldest() - 1; {
 			case !s.Sought().Has(below):
 			case lies:
-				bug.Errorf("after %v it still seeks height %d: %s", wait, below, s.Status().Detail)
+				t.Errorf("after %v it still seeks height %d: %s", wait, below, s.Status().Detail)
 			default:
 				t.Errorf("among honest peers it still seeks height %d", below)
 			}

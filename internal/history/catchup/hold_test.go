@@ -10,18 +10,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/history/catchup/catchuptest"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
 )
 
-// Every peer holds the snapshot's height from the start, but the chain goes on for longer than a hold may last.
+// Every peer holds the snapshot's height from the start, but the chain goes on for an hour and a half.
 func TestASnapshotThatOutlastsThePeersHoldsArrives(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "a node whose snapshot takes longer than its peers keep and hold a height never catches up")
 	g := historytest.Genesis(validators, 3, window)
-	g.BlockInterval.Duration = time.Minute // So ten heights may be held.
+	g.BlockInterval.Duration = time.Minute
 	n := newNetwork(t, g)
 	for i := range n.nodes {
 		n.open(i, vfs.NewMem(), Config{Snapshots: true})
@@ -45,7 +43,7 @@ func TestASnapshotThatOutlastsThePeersHoldsArrives(t *testing.T) {
 		})
 	}
 	if err := n.nodes[0].restore(n.ctx); errors.Is(err, errGone) {
-		bug.Errorf("the peers pruned what they had begun to hold: %v", err)
+		t.Errorf("the peers pruned what they had begun to hold: %v", err)
 	} else {
 		n.check(err)
 	}

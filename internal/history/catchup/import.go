@@ -28,6 +28,8 @@ const (
 	maxMoves   = 4
 	// An import that fails without taking a chunk keeps its height, and the chunks that it has, until the chain is staleHeights further.
 	staleHeights = 512
+	// Nor does it fail so more often than fruitlessImports, and once for each chunk that it has. A new start then costs no more than the failures have.
+	fruitlessImports = 6
 )
 
 // An importer brings one application to its certified state at a height. The application
@@ -160,6 +162,7 @@ func (i importer) chunk(ctx, seeking context.Context, index int) (protocol.Impor
 		switch progress, err := i.app.Import(ctx, i.height, i.root, data); {
 		case err == nil && !slices.Contains(progress.Missing, index):
 			i.source.taken[i.part].Store(int64(len(data)))
+			i.source.credit[i.part].Add(1)
 			return progress, nil
 		case err != nil && !errors.Is(err, protocol.ErrBadChunk):
 			return none, err

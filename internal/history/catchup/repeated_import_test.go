@@ -4,14 +4,12 @@ import (
 	"errors"
 	"testing"
 
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 func TestAnImportThatAlwaysFailsAtOneChunkSoonTriesANewerHeight(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	bug := knownbug.Expect(t, "an import that always fails and keeps its chunks is repeated for 512 heights")
 	const tries = 10
 	n := startWithApplication(t)
 	app := &hoarding{Application: n.host("", false)}
@@ -22,5 +20,5 @@ func TestAnImportThatAlwaysFailsAtOneChunkSoonTriesANewerHeight(t *testing.T) {
 		}
 		n.advance()
 	}
-	bug.Errorf("it was given height %d %d times", app.height, tries)
+	t.Errorf("it was given height %d %d times", app.height, tries)
 }

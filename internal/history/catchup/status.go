@@ -71,9 +71,10 @@ func (s *Source) Status() Status {
 }
 
 // Sought returns the heights that history lacks in whole or in part, and that some peer in reach lists or may have.
+// One that has long failed to supply them does not count here, though it does for [Status.Backfill].
 func (s *Source) Sought() heights.Set {
 	_, w, _ := s.backfill.wants() // The backfill itself meets any fault.
-	open, _ := s.backfill.open(w)
+	open, _ := s.backfill.open(w, s.backfill.longFailing()...)
 	return open.Sets[plan.Blocks].Plus(open.Sets[plan.Results])
 }
 

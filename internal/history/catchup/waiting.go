@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -25,9 +27,29 @@ func (b *backfill) writtenOff(peer mesh.Peer) bool {
 	})
 }
 
+// awaitedFor is how long reads are put off for the sake of heights that only a failing peer lists.
+const awaitedFor = 5 * time.Minute
+
+func (b *backfill) noteFailing(peers []mesh.Peer) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	since := map[mesh.Peer]time.Time{}
+	for _, peer := range peers {
+		since[peer] = cmp.Or(b.failing[peer], time.Now())
+	}
+	b.failing = since
+}
+
+// longFailing returns the peers that have failed for over [awaitedFor].
+func (b *backfill) longFailing() []mesh.Peer {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(b.failing)), func(peer mesh.Peer) bool { return time.Since(b.failing[peer]) <= awaitedFor })
+}
+
 // open returns the wants that some peer in reach lists or may have, and those of these peers that fail.
 // Unless enough are in reach to be heard, every want is open.
-func (b *backfill) open(w plan.Wants) (open plan.Wants, failing []mesh.Peer) {
+func (b *backfill) open(w plan.Wants, except ...mesh.Peer) (open plan.Wants, failing []mesh.Peer) {
 	if w.Empty() {
 		return w, nil
 	}
@@ -37,7 +59,7 @@ func (b *backfill) open(w plan.Wants) (open plan.Wants, failing []mesh.Peer) {
 	defer b.mu.Unlock()
 	for _, peer := range reach {
 		its, fails := b.planner.Open(w, peer)
-		if fails = fails || overdue[peer]; fails && b.writtenOff(peer) {
+		if fails = fails || overdue[peer]; fails && b.writtenOff(peer) || slices.Contains(except, peer) {
 			continue
 		}
 		for class := range its.Sets {
