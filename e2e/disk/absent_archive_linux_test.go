@@ -1,37 +1,61 @@
 package disk
 
 import (
+	"syscall"
 	"testing"
 
 	. "tidewater.example/megablock/e2e/harness"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/node/config"
 )
 
 func TestAValidatorThatAnAbsentArchiveHasFilledGoesOnOnceThatReturns(t *testing.T) {
 	n := NewNetworkOf(t, BuiltIn("ledger"), 1, 0)
-	bug := knownbug.Expect(t, "a validator that has stopped for a full disk stays down when its archive returns")
-	OutliveRetention(n)
-	v, archive := n.Nodes[0], n.Nodes[1]
-	v.Configure(func(c *config.Config) { c.History.AwaitArchive = true })
+	v, archive := fillAwaitingAnArchive(n), n.Nodes[1]
 	archive.Configure(func(c *config.Config) { c.History.Archive = true })
+	Start(archive, v)
+	Await(t, "it to prune or stop", func() bool { return v.Process.Ended() || v.Status().GetOldestHeight() > 1 })
+}
+
+func TestAnArchiveDoesNotBeginAnewWhileItsDiskIsNotMounted(t *testing.T) {
+	n := NewNetworkOf(t, BuiltIn("ledger"), 1, 0)
+	archive := n.Nodes[1]
+	archive.Configure(func(c *config.Config) { c.History.Archive = true })
+	archive.SmallDisk()
+	Start(n.Nodes...)
+	AwaitReady(archive)
+	StopCleanly(archive)
+	Check(t, syscall.Unmount(archive.DataDir(), syscall.MNT_DETACH))
+	Start(archive)
+	archive.Process.Doomed.Store(true)
+	if Await(t, "it to run or stop", func() bool { return archive.Process.Ended() || archive.Status() != nil }); !archive.Process.Ended() {
+		t.Error("it runs on an empty directory")
+	}
+	archive.Process.Stop()
+	WantText(t, archive.Logs(), "no longer mounted")
+
+	t.Log("a new disk in that place is the operator's choice")
+	Check(t, syscall.Mount("tmpfs", archive.DataDir(), "tmpfs", 0, "size=1g"))
+	Start(archive)
+	AwaitReady(archive)
+}
+
+func TestAFullValidatorStartsOnceItAwaitsNoArchive(t *testing.T) {
+	v := fillAwaitingAnArchive(NewNetworkOf(t, BuiltIn("ledger"), 1))
+	v.Configure(func(c *config.Config) { c.History.AwaitArchive = false })
+	Start(v)
+	Await(t, "pruning", func() bool { return v.Status().GetOldestHeight() > 1 })
+}
+
+// fillAwaitingAnArchive returns the first node once it has stopped for a full disk.
+func fillAwaitingAnArchive(n *Network) *Node {
+	OutliveRetention(n)
+	v := n.Nodes[0]
+	v.Configure(func(c *config.Config) { c.History.AwaitArchive = true })
 	v.SmallDisk()
 	Start(v)
 	v.AwaitDetail("no archive has")
 	v.Process.Doomed.Store(true)
-	leaveFree(t, v.DataDir(), 300<<20)
-	WantText(t, v.Process.AwaitExit(t), "exit status 1")
-
-	Start(archive, v)
-	v.Process.Doomed.Store(true)
-	pruned := func() bool { return v.Status().GetOldestHeight() > 1 }
-	if Await(t, "it to prune or stop", func() bool { return v.Process.Ended() || pruned() }); pruned() {
-		return
-	}
-	bug.Errorf("it has stopped again")
-
-	t.Log("a change of the setting that filled the disk does let it start")
-	v.Configure(func(c *config.Config) { c.History.AwaitArchive = false })
-	Start(v)
-	Await(t, "pruning", pruned)
+	leaveFree(n.T, v.DataDir(), 300<<20)
+	WantText(n.T, v.Process.AwaitExit(n.T), "exit status 1")
+	return v
 }

@@ -57,6 +57,7 @@ func (d disk) isLow(usage vfs.DiskUsage, wasLow bool) bool {
 type reserve struct {
 	Bytes uint64            // on the data directory's own disk
 	Below map[string]uint64 `json:",omitempty"` // on the others, by directory
+	Away  []format.Address  `json:",omitempty"` // the followers that were, and may be archives
 	duty
 }
 
@@ -114,7 +115,7 @@ func findDisks(root string) (dirs []string) {
 func (n *node) pathOf(d disk) string { return filepath.Join(string(n.data), d.dir) }
 
 // reserveDisk fails if the reserve is all that is left on some disk, and otherwise has the disks watched.
-func (n *node) reserveDisk() error {
+func (n *node) reserveDisk(ctx context.Context) error {
 	// A mark that cannot be read is no reason to stay down.
 	var last reserve
 	if mark, err := os.ReadFile(n.data.FullMark()); err != nil || json.Unmarshal(mark, &last) != nil {
@@ -128,7 +129,10 @@ func (n *node) reserveDisk() error {
 			return err
 		}
 		if usage.AvailBytes < d.reserve {
-			return n.diskFull(d, usage)
+			if !n.awaitArchive(ctx, last.Away) {
+				return n.diskFull(d, usage)
+			}
+			last, d.reserve = reserve{}, 0
 		}
 		d.reserve = max(d.reserve, min(reserveBytes, usage.AvailBytes/2))
 		disks = append(disks, d)
@@ -179,11 +183,14 @@ func (n *node) watchDisks(ctx context.Context, disks []disk) error {
 }
 
 func (n *node) markReserve(disks []disk) error {
-	var followers []format.Address
+	var followers, away []format.Address
 	for _, follower := range n.mesh.Followers() {
 		followers = append(followers, format.Address(follower.Key))
+		if !n.mesh.Up(follower.Peer) && (n.config.History.AwaitArchive || n.history.MayBeArchive(int(follower.Peer)-n.book.Slots())) {
+			away = append(away, format.Address(follower.Key))
+		}
 	}
-	r := reserve{Bytes: disks[0].reserve, Below: map[string]uint64{}, duty: n.duty(followers)}
+	r := reserve{Bytes: disks[0].reserve, Below: map[string]uint64{}, Away: away, duty: n.duty(followers)}
 	for _, d := range disks[1:] {
 		r.Below[d.dir] = d.reserve
 	}
@@ -194,8 +201,8 @@ func (n *node) markReserve(disks []disk) error {
 	return durable.ReplaceFile(vfs.Default, n.data.FullMark(), mark)
 }
 
-const makeRoom = "Enlarge the disk, take an absent archive off mesh.followers, or lower history.retention. " +
-	"Under history.await_archive, list an archive or turn that off. If an absent archive is back, any change of history.retention lets the node start"
+const makeRoom = "Enlarge the disk, bring an absent archive back or take it off mesh.followers, or lower history.retention. " +
+	"Under history.await_archive, list an archive or turn that off"
 
 func (n *node) diskFull(d disk, usage vfs.DiskUsage) error {
 	return fmt.Errorf("%s: %w but for %d MiB, which a start will need. %s", n.pathOf(d), syscall.ENOSPC, usage.AvailBytes>>20, makeRoom)
