@@ -9,9 +9,18 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
-func TestADissenterThatSkipsItsHeightWaitsForItsOperator(t *testing.T) {
+func TestADissenterThatSkipsItsHeightWaitsForItsOperator(t *testing.T) { skipADissent(t, false) }
+
+// Such a dissent has the height of the replay's checkpoint, and its evidence a lower one.
+func TestNoSnapshotEndsADissentThatAReplayHasFound(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	skipADissent(t, true)
+}
+
+func skipADissent(t *testing.T, foundByReplay bool) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, vaultGenesis(7))
 		odd, donor := c.nodes[6], c.nodes[5]
@@ -19,12 +28,29 @@ func TestADissenterThatSkipsItsHeightWaitsForItsOperator(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		c.decide(0)
 		c.decide(0)
+		if foundByReplay {
+			time.Sleep(10 * time.Second)
+			c.decide(0)
+			odd.process("a").stall(10 * time.Minute)
+			c.submit(touching("a"))
+			c.decide(0)
+		}
 		ids := c.submit([]format.Leg{leg("a", "take", 0, 0)})
 		m := c.decide(0)
 		for range 20 {
 			c.decide(0)
 		}
-		c.expectAlarm(odd, m.Height, ids[0])
+		if foundByReplay {
+			for range c.genesis.ReadHeights() {
+				c.decide(0)
+			}
+			time.Sleep(10 * time.Minute)
+			if noted, _, _ := odd.Dissent(partOf("a")); noted <= m.Height {
+				t.Fatalf("the script has failed: height %d is wrong, and the dissent is at %d", m.Height, noted)
+			}
+		} else {
+			c.expectAlarm(odd, m.Height, ids[0])
+		}
 
 		// Its data is deleted, and another's copy stands for the snapshot that it is then offered.
 		odd.stop()

@@ -10,3 +10,7 @@ The copy follows the chain meanwhile. A dissent without evidence ends as before:
 **Cost.** Such a validator does not vote until its operator acts. To empty all of `data/` still forgets any dissent.
 
 **Test.** `TestADissenterThatSkipsItsHeightWaitsForItsOperator`. The audit demands it again too, but was not run.
+
+**A gap in the fix,** found by a model-run test of the operator's tools (wrench-2). A dissent that a replay finds has the height of its checkpoint, and its evidence that of the wrong transaction.
+The fix looked for evidence at the dissent's height, took its absence for a damaged state, and let the snapshot end the dissent. So it would have if the evidence could not be saved.
+Now every dissent is held, unless a `.damaged` file says that it is only over a stored state: `TestNoSnapshotEndsADissentThatAReplayHasFound`.
