@@ -221,7 +221,7 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
     sweeps.get(e.sweep)?.push([asked[0], got]);
   }
   for (const e of answered("DryRun").filter((e) => num(e.reply.height) <= top)) {
-    const h = num(e.reply.height), want = model.dryRun(h, manifests.get(h)?.time ?? 0, W.readTransaction(W.b64(e.request.transaction)));
+    const h = num(e.reply.height), want = model.dryRun(h, manifests.get(h)?.time ?? 0, W.readTransaction(W.b64(e.request.transaction)), rulesAt(h + 1));
     expect(want === (e.reply.outcome.code ?? "applied"), "query", `a dry run at ${h} gives ${outcomeText(e.reply.outcome)}, and the model says ${want}`, e);
     count("dry_runs");
   }

@@ -79,11 +79,24 @@ function enqueue(id, again) { // pushes, then pops twice
 const lapsed = (r) => r[0] > 0n && r[0] <= leg.now, after = (s) => (positive(s), fit(leg.now + s));
 const object = (...id) => { const r = find(OBJECT[leg.app], ...id); must(!lapsed(r), "not_found"); return r; };
 const payIn = (r, p) => { const n = usd(p); r[0] = 0n; return n; };
+function retired(creator, reference) { // the key of the page at which the search ends, that page, and whether it has the reference
+  for (let at = 1n, bits = reference; ; at = 2n * at + (bits & 1n), bits >>= 1n) {
+    const page = get("retired", creator, at) ?? fill(17), has = page.slice(1, 1 + Number(page[0])).includes(reference);
+    if (has || page[0] < 16n) return { key: ["retired", creator, at], page, has };
+  }
+}
+function remove(creator, reference) {
+  put([OBJECT[leg.app], creator, reference], null);
+  if (leg.rules < 2) return;
+  const { key, page } = retired(creator, reference);
+  page[++page[0]] = reference;
+  put(key, page);
+}
 function create(reference, record) {
   const kind = OBJECT[leg.app], old = get(kind, leg.sender, reference);
-  must(!old || lapsed(old), "taken");
+  must(leg.rules < 2 ? !old || lapsed(old) : !old && !retired(leg.sender, reference).has, "taken");
   put([kind, leg.sender, reference], record);
-  if (!old && record[0]) enqueue([leg.sender, reference], (id) => { const r = get(kind, ...id); return r && lapsed(r) ? put([kind, ...id], null) : r?.[0]; });
+  if (!old && record[0]) enqueue([leg.sender, reference], (id) => { const r = get(kind, ...id); return r && lapsed(r) ? remove(...id) : r?.[0]; });
 }
 const live = (name) => { const r = get("name", name); return r && leg.now < r[1] ? r : null; };
 const liveName = (name) => (must(live(name), "not_found"), live(name));
@@ -179,8 +192,8 @@ export const RULES = {
   invoices: { ...till,
     "issue r@nst": (r, buyer, n, s, t) => { positive(n); create(r, [after(s), leg.sender, buyer, n, 0n]); tip(t); },
     "pay @rp": (c, r, p) => { const v = object(c, r), n = payIn(v, p); must(n <= v[3], "limit"); v[3] -= n; add(v, 4, n); returns(v[3]); },
-    "waive @rn": (c, r, n) => { const v = object(c, r); only(v[1]); positive(n); must(n <= v[3], "limit"); v[3] -= n; if (!v[3] && !v[4]) put(["invoice", c, r], null); },
-    "collect @r": (c, r) => { const v = object(c, r); only(v[1]); must(v[4], "funds"); collect(v[4]); v[4] = 0n; if (!v[3]) put(["invoice", c, r], null); },
+    "waive @rn": (c, r, n) => { const v = object(c, r); only(v[1]); positive(n); must(n <= v[3], "limit"); v[3] -= n; if (!v[3] && !v[4]) remove(c, r); },
+    "collect @r": (c, r) => { const v = object(c, r); only(v[1]); must(v[4], "funds"); collect(v[4]); v[4] = 0n; if (!v[3]) remove(c, r); },
   },
   vesting: { ...till,
     "grant r@sp": (r, who, s, p) => { positive(s); create(r, [0n, who, leg.now, s, usd(p), 0n, 0n, 0n]); },
@@ -287,7 +300,7 @@ export class Model {
     try {
       for (const [i, [app, bytes]] of tx.legs.entries()) {
         const before = { ...leg.coins };
-        at = i; Object.assign(leg, { app, sender: "@" + (tx.actors?.[i] ?? tx.sender), returned: [], events: [] });
+        at = i; Object.assign(leg, { app, rules: rules[app] ?? 0, sender: "@" + (tx.actors?.[i] ?? tx.sender), returned: [], events: [] });
         invoke(readCall(bytes));
         purses.push(Object.entries(leg.coins).filter(([, n]) => n).sort().join());
         said.push(rules[app] ? output(leg.returned, leg.events) : output([], []));
@@ -301,8 +314,9 @@ export class Model {
     return { verdict: "applied", purses, outputs: outputs(said) };
   }
   // The verdict on one leg at a past height. Nothing is kept.
-  dryRun(height, time, tx) {
+  dryRun(height, time, tx, rules) {
     this.begin(height, time, "@" + tx.sender).app = tx.legs[0][0];
+    leg.rules = rules[leg.app] ?? 0;
     try { invoke(readCall(tx.legs[0][1])); return "applied"; } catch (e) { if (e instanceof Rejection) return e.code; throw e; }
   }
   // A named query's answer, or null if it is rejected.
