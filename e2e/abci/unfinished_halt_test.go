@@ -78,13 +78,30 @@ func TestAHaltFailsIfItLeavesABacklogThatWasNeverRun(t *testing.T) {
 		return v.Client.Sign(SignedBy(Alice, format.Leg{App: "kv", Call: []byte("count=2")}))
 	}})
 	awaitLine(v, "restarting an application")
+	haltSoon(v)
+	WantText(t, v.Process.AwaitExit(t), "exit status 1")
+	WantText(t, v.Logs(), "kv keeps failing on work that was ordered before the halt")
+}
+
+// haltSoon restarts a validator with a halt height just ahead.
+func haltSoon(v *Node) {
 	StopCleanly(v)
 	s := must.Get(signer.Open(nil, v.SignerDir(), nil, nil))
 	halt := s.Record().Last().Height + 3
-	Check(t, s.Close())
+	Check(v.T, s.Close())
 	v.Configure(func(c *config.Config) { c.HaltHeight = halt })
 	Start(v)
 	v.Process.Doomed.Store(true)
-	WantText(t, v.Process.AwaitExit(t), "exit status 1")
-	WantText(t, v.Logs(), "kv keeps failing on work that was ordered before the halt")
+}
+
+func TestAHaltPassesBesideAnApplicationThatIsOnlyAnnounced(t *testing.T) {
+	v := NewNetworkOf(t, BuiltIn("ledger"), 1).Nodes[0]
+	ServeKV([]string{"false"}, v)
+	Start(v)
+	v.Amend("--force", `install kv 0 singles_only "{}"`)
+	haltSoon(v)
+	v.Process.AwaitExit(t)
+	if WantText(t, v.Logs(), "saved the halt height"); strings.Contains(v.Logs(), "Do not upgrade") {
+		t.Error("the halt has failed")
+	}
 }
