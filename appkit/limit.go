@@ -2,9 +2,11 @@ package appkit
 
 import (
 	"cmp"
+	"encoding/binary"
 	"sync"
 
 	"tidewater.example/megablock/appkit/internal/trie"
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
 )
@@ -86,13 +88,34 @@ func foundersOf(g *genesis.Genesis) func() map[Address]bool {
 	})
 }
 
+// widthOf returns a record's bytes, in which every number counts as the longest.
+func widthOf(key, value []byte) (width int) {
+	if len(value) > 0 {
+		width = len(key)
+	}
+	for len(value) > 0 {
+		v, rest, err := format.CutValue(value)
+		if err != nil {
+			return width + len(value)
+		}
+		if v.Kind == format.KindUint {
+			width += 1 + binary.MaxVarintLen64
+		} else {
+			width += len(value) - len(rest)
+		}
+		value = rest
+	}
+	return width
+}
+
 // checkSize judges a leg that has run.
 func (e *execution) checkSize(item *protocol.Item, leg protocol.Leg, before trie.Size) *Rejection {
 	after := e.draft.Size()
 	rejection := e.limit.check(before, after)
 	if e.founders != nil && sizeLimit(after.Bytes) > e.limit {
 		bought := item.LegGrowth != nil && (e.freeGrowth == nil || *item.LegGrowth > *e.freeGrowth && checkGrowth(before, after, 0, *item.LegGrowth-*e.freeGrowth) == nil)
-		rejection = e.limit.checkReserve(before, after, bought || e.founders()[*cmp.Or(leg.Sender, &item.Sender)])
+		numbers := e.weighs && e.widened <= 0 && after.Records <= before.Records
+		rejection = e.limit.checkReserve(before, after, bought || numbers || e.founders()[*cmp.Or(leg.Sender, &item.Sender)])
 	}
 	if rejection == nil && item.LegGrowth != nil && !e.runner.leg.due {
 		return checkGrowth(before, after, e.runner.leg.prepaid, *item.LegGrowth)
