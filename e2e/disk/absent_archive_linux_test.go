@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"os"
 	"syscall"
 	"testing"
 
@@ -54,8 +55,25 @@ func fillAwaitingAnArchive(n *Network) *Node {
 	v.SmallDisk()
 	Start(v)
 	v.AwaitDetail("no archive has")
-	v.Process.Doomed.Store(true)
-	leaveFree(n.T, v.DataDir(), 300<<20)
-	WantText(n.T, v.Process.AwaitExit(n.T), "exit status 1")
+	fillUntilItStops(v)
 	return v
+}
+
+func TestAFullArchiveStartsOnceItMayPrune(t *testing.T) {
+	v := NewNetworkOf(t, BuiltIn("ledger"), 1).Nodes[0]
+	v.Configure(func(c *config.Config) { c.History.Archive = true })
+	v.SmallDisk()
+	Start(v)
+	AwaitReady(v)
+	fillUntilItStops(v)
+	v.Configure(func(c *config.Config) { c.History.Archive = false })
+	Check(t, os.Remove(v.Home.Data(config.Default()).ArchiveMark()))
+	Start(v)
+	Await(t, "it to run or stop", func() bool { return v.Process.Ended() || v.Status().GetReady() })
+}
+
+func fillUntilItStops(v *Node) {
+	v.Process.Doomed.Store(true)
+	leaveFree(v.T, v.DataDir(), 300<<20)
+	WantText(v.T, v.Process.AwaitExit(v.T), "exit status 1")
 }

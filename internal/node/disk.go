@@ -64,6 +64,8 @@ type reserve struct {
 // A duty is the settings that say what history must keep. A change of any may let pruning go on.
 type duty struct {
 	Retention    history.Retention
+	Archive      bool             `json:",omitempty"`
+	Reads        time.Duration    `json:",omitempty"`
 	AwaitArchive bool             `json:",omitempty"`
 	Followers    []format.Address `json:",omitempty"` // any of which may be an archive that holds history back, or takes it over
 }
@@ -72,7 +74,8 @@ func (d duty) equal(other duty) bool {
 	sorted := func(keys []format.Address) []format.Address {
 		return slices.SortedFunc(slices.Values(keys), func(a, b format.Address) int { return bytes.Compare(a[:], b[:]) })
 	}
-	return d.Retention == other.Retention && d.AwaitArchive == other.AwaitArchive && slices.Equal(sorted(d.Followers), sorted(other.Followers))
+	return d.Retention == other.Retention && d.Archive == other.Archive && d.Reads == other.Reads && d.AwaitArchive == other.AwaitArchive &&
+		slices.Equal(sorted(d.Followers), sorted(other.Followers))
 }
 
 // on returns what a run must leave on a disk at least, given what it has to keep.
@@ -146,7 +149,7 @@ func (n *node) duty(followers []format.Address) duty {
 	if !n.isValidator() {
 		followers = nil
 	}
-	return duty{history.Retention{Bytes: c.Retention.Bytes, Age: c.Retention.Age}, c.AwaitArchive, followers}
+	return duty{history.Retention{Bytes: c.Retention.Bytes, Age: c.Retention.Age}, c.Archive, c.Reads.Duration, c.AwaitArchive, followers}
 }
 
 // watchDisks has a validator refuse submissions while a disk is low, and ends the node when one is full but for

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/internal/api/standing"
 	"tidewater.example/megablock/internal/base/usertext"
 	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/history/catchup"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/relay"
@@ -81,6 +82,11 @@ func (n *node) openRelay() error {
 	}
 	n.relay.PassOn(lane.TopicSubmit, passOnTimeout)
 	n.add("pass", n.followPass)
+	n.add("claims", func(ctx context.Context) error { // A validator that lists it prunes nothing until it has heard that.
+		topic, request := catchup.NoClaim()
+		n.relay.KeepTelling(ctx, topic, request)
+		return nil
+	})
 	return n.mesh.SetCredential(n.pass.Bytes)
 }
 

@@ -59,6 +59,11 @@ type pleas struct {
 	claim format.Height // see [history.Store.Claim]
 }
 
+// NoClaim returns the call by which a follower says that it is no archive.
+func NoClaim() (mesh.Topic, []byte) {
+	return topicPages, request{kind: kindHave, height: 1, pleas: pleas{claim: 1}}.encode()
+}
+
 // have answers a request for the inventory. It heeds only a follower's claim, since
 // this node's operator has listed those and can take them off the list.
 func (s *server) have(ctx context.Context, from mesh.Peer, q request) (reply page, err error) {
