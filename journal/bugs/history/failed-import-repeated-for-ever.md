@@ -12,7 +12,9 @@ The error itself cannot tell a refusal from a crash, since the adapter exits. A 
 
 **Cost.** No chunk is ever thrown away for it. The failure is not saved, so a node that restarts tries the old height once more.
 
-**Limits.** Until the peers have a snapshot under the new rules, each height fails in turn, and `status` gives the last error. An application that keeps its chunks is given the same height for as long as the peers serve it, however often it fails,
-since that is what an import looks like on a disk that is full for a while. Deleting its data now ends that. `TestAnImportThatAlwaysFailsAndKeepsItsChunksGivesWayToANewerHeight` is expected to fail.
+**Limits.** Until the peers have a snapshot under the new rules, each height fails in turn, and `status` gives the last error.
+
+**An application that keeps its chunks** may only have a full disk, so it was given the same height for 512 more (K103). Now it also gives that up after six fruitless tries, and one for each chunk that it has taken in this run.
+A new start then costs no more than the tries have. `TestAnImportThatAlwaysFailsAtOneChunkSoonTriesANewerHeight` shows it.
 
 **Tests.** `TestAnImportThatHasFailedAndLeftNoChunksGivesWayToANewerHeight`, and `TestAnImportKeepsItsChunksHoweverOftenItFails` for what must not change. `TestStatusSaysWhyAnImportHasFailedUntilOneSucceeds`.

@@ -14,4 +14,5 @@ And a start believed every file of the index. One from before `recover-signer --
 
 **Tests.** That one, `TestAHistoryHasNoBeginningOnANodeThatStillFetchesItsPast` and `TestAStartKeepsOnlyFilesThatAreWholeAndOfItsOwnHistory`.
 
-**Cost.** A peer that lists a gap and never serves it keeps that node from saying where a history begins, until the gap leaves the retention.
+**One liar could prolong that for good** (K78), by listing a gap and never serving it. Now a peer that has failed for five minutes without a break puts off no read, like one that is out of reach. The reply then has `oldest_height`.
+The backfill still asks it, and `status --wait` still waits. `TestOneLiarCannotKeepAHistoryFromHavingABeginning` shows it.

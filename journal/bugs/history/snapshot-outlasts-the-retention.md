@@ -18,8 +18,9 @@ With the history of seed 9308840 kept the same up to its first slow snapshot, th
 
 **Cost.** A new kind of request, which an earlier release refuses, and so prunes as before. A catching-up node makes one small call a second to each validator. A faulty peer can keep history at those bounds for good.
 
-**Still open.** A snapshot during which the chain outruns the retention and the bounds together starts again, and so does the next. At full load 1 GiB is two and a half minutes.
-Without bounds a faulty peer could fill every disk. `TestASnapshotThatOutlastsThePeersHoldsArrives` is expected to fail.
+**The bounds were too tight** (K17). A snapshot during which the chain outran them started again, and so did the next. At full load 1 GiB is two and a half minutes.
+They are there so that a faulty peer fills no disk, so they now go by the disk: a quarter of the free space, or 1 GiB if that is more, for any time. With 100 GB free that is an hour of full load.
+A faulty peer can keep history so far beyond its retention, also one by age. `TestASnapshotThatOutlastsThePeersHoldsArrives` passes. A snapshot that outlasts even that stays a limit of a finite disk.
 
 **Late replies.** A hold was at first renewed only once its last request was answered, so it lapsed where that reply was behind pages for a minute. The next request now goes after 20 s without a reply,
 and the old call stays open, since it may be waiting for its turn. That takes up to 24 of the 64 calls to a peer whose replies take eight minutes. `TestAHoldIsRenewedWhileItsRepliesAreLate` shows it.

@@ -13,6 +13,6 @@ An archive's copy no longer passes a height over a read error of the disk.
 
 **Cost.** A dead or lying validator, or one that does not list the archive, keeps a late archive unready until its operator writes that peer off. The same holds for `status --wait` on a validator that misses heights.
 
-**What is left.** A follower's `status --wait` does not wait for an absent validator, which need not admit it. Until a liar is written off, a history has no beginning on a node that misses heights.
+**What is left.** A follower's `status --wait` does not wait for an absent validator, which need not admit it.
 
 **Tests.** `TestAnArchiveSkipsAHeightOnlyOnceEachPeerHasDeclinedItOrIsWrittenOff`, `TestABackfillAwaitsAKeeperUntilThatIsWrittenOff`, `TestAnArchiveSkipsNoHeightThatItsOwnDiskFailsToRead` and `TestANewArchiveFillsItselfFromAnOldOne`.

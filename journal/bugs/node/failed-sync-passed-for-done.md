@@ -4,7 +4,7 @@
 
 1. A sync that ended with `EROFS` counted as done. An adapter whose application kept its files on such a disk would have dropped blocks from its journal that those files lacked.
 2. After a failed sync a file is [written again](moved-data-not-synced.md). That filled the holes of a sparse file. If this filled the disk, the rest of the file was not written again, and the next sync succeeded without it.
-3. The same follows if the process ends before it has written the file again, as when a node kills an adapter that takes too long to stop. **A part of this is open.**
+3. The same follows if the process ends before it has written the file again, as when a node kills an adapter that takes too long to stop.
 
 **Found by.** A tester of locks and syncs saw the filled file, with real processes, and suspected the rest. A developer confirmed all three with injected errors.
 
@@ -28,4 +28,11 @@ The node's own logs and records are not exposed, since [each start writes their 
 **Tests.** `TestASyncThatIsRefusedAsReadOnlyHasFailed`, `TestAFileThatIsWrittenAgainKeepsItsHolesAndSkipsNothingElse`, `TestACopyWhoseRewriteWasCutOffIsNotTakenForSynced`, and the marked `TestAFailedSyncThatLeftNoMarkIsNotTakenForDone`.
 
 **Closed later.** Each sync is now noted in the machine's memory before it begins, and a file whose note is still there is written again. A kill costs the rewrite of at most 64 files, and no extended attribute is needed.
-The marked test passes, and so does `TestAKillDuringAFailingSyncIsNoticed`. Another program that syncs the file can still take the error.
+The marked test passes, and so does `TestAKillDuringAFailingSyncIsNoticed`.
+
+**Another program could still take the error** (K57, from a model's reading of this journal). Now a file that another program has written is synced, written again as far as the kernel has it in memory, and synced again.
+That is each file of a directory that lacks the attribute `user.megablock.saved` with its own inode, each file that is younger than its content, and each file that an ABCI application has changed when the adapter stops it.
+A file that some process has open for writing is left alone. `TestAMovedFileIsSavedAlthoughAnotherProgramHasMetItsFailedSync` and `TestOnlyFilesThatCameFromElsewhereAreWrittenAgain` show it.
+
+It costs one write of what is cached: at the first start after the upgrade or a move, and at each planned restart of an ABCI application. That was not measured.
+It cannot save pages that the kernel has already dropped, since no copy is left. It also passes over a file system without extended attributes, and a plain `cp` into a directory that is marked.

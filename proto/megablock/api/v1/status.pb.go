@@ -263,7 +263,7 @@ type GetStatusResponse struct {
 	Validator string `protobuf:"bytes,4,opt,name=validator,proto3" json:"validator,omitempty"`
 	Release   string `protobuf:"bytes,5,opt,name=release,proto3" json:"release,omitempty"`
 	Phase     Phase  `protobuf:"varint,6,opt,name=phase,proto3,enum=megablock.api.v1.Phase" json:"phase,omitempty"`
-	// Whether the phase is LIVE. /readyz says the same.
+	// Whether the phase is LIVE.
 	Ready bool `protobuf:"varint,7,opt,name=ready,proto3" json:"ready,omitempty"`
 	// Whether it signs votes.
 	Voting bool `protobuf:"varint,8,opt,name=voting,proto3" json:"voting,omitempty"`

@@ -72,7 +72,7 @@ export type GetStatusResponse = Message<"megablock.api.v1.GetStatusResponse"> & 
   phase: Phase;
 
   /**
-   * Whether the phase is LIVE. /readyz says the same.
+   * Whether the phase is LIVE.
    *
    * @generated from field: bool ready = 7;
    */
