@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
@@ -29,11 +30,16 @@ func TestOneNodeCannotLeaveAnEntryOutOfAHistory(t *testing.T) {
 				n.pass(1)
 			}
 			n.corrupt(t, lie(forge))
+			// A starved node may refuse a read, and each refusal costs a wait of After.
+			options := client.ReadOptions{Route: fromFirst}
+			options.Route.Retry = client.Retry{After: 2 * time.Second, Tries: 1000}
 			for newestFirst, want := range map[bool]string{false: "0,0,0,0,1,2,3,4,5", true: "5,4,3,2,1,0,0,0,0"} { // Four votes name the payer.
 				var got []string
 				q := client.HistoryQuery{Subject: format.Subject{Account: payer}, NewestFirst: newestFirst, Limit: 2}
 				for done := false; !done; {
-					page := must.Get(n.client().History(t.Context(), q, client.ReadOptions{Route: fromFirst}))
+					reader := n.client() // A new one has not yet learnt to avoid the liar.
+					page := must.Get(reader.History(t.Context(), q, options))
+					reader.Close()
 					for _, e := range page.Entries {
 						got = append(got, fmt.Sprint(e.Tx.Sections().Reference))
 					}
