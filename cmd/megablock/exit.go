@@ -69,8 +69,12 @@ func followsUp(cmd *cobra.Command, args []string) bool {
 		return false
 	}
 	// The parser stops at the first mistake, and may have taken the flag, or the command's name, for another's value.
-	referenced := slices.ContainsFunc(args, func(arg string) bool { return strings.HasPrefix(arg, "--reference") })
-	return referenced || namesFollowUp(cmd.Name()) || !cmd.HasParent() && slices.ContainsFunc(args, namesFollowUp)
+	referenced := slices.ContainsFunc(args, func(arg string) bool {
+		bare := strings.TrimLeft(arg, dashes)
+		return bare != arg && strings.HasPrefix(bare, "ref")
+	})
+	nearly := func(word string) bool { return slices.ContainsFunc(cmd.SuggestionsFor(word), namesFollowUp) }
+	return referenced || namesFollowUp(cmd.Name()) || !cmd.HasParent() && slices.ContainsFunc(args, nearly)
 }
 
 func namesFollowUp(word string) bool {

@@ -141,7 +141,7 @@ func TestAnABCIApplicationsRejectionIsNoNever(t *testing.T) {
 }
 
 func TestAMistakeBeforeTheCommandsNameSaysNothingOfThePayment(t *testing.T) {
-	for _, line := range []string{"--home send pay.json", "--home receipt 00", "--unproven reference @alice 7"} {
+	for _, line := range []string{"--home send pay.json", "--home receipt 00", "--unproven reference @alice 7", "sned pay.json", "recipt 00", "tx --ref 1", "tx -reference 1"} {
 		if err := (&cli{stdout: io.Discard, stderr: io.Discard}).run(t.Context(), strings.Fields(line)); err == nil || exitStatus(err) != 64 {
 			t.Errorf("%s: status %d: %v", line, exitStatus(err), err)
 		}

@@ -28,7 +28,7 @@ func guardFlags(root *cobra.Command, args []string) {
 			return nil
 		})
 		cmd.Flags().VisitAll(func(f *pflag.Flag) {
-			if err := checkFlag(f, given[f], args); err != nil {
+			if err := checkFlag(cmd.Flags(), f, given[f], args); err != nil {
 				problems = errors.Join(problems, fmt.Errorf("--%s: %w", f.Name, err))
 			}
 		})
@@ -49,13 +49,22 @@ var (
 
 func isBlank(text string) bool { return strings.TrimSpace(text) == "" }
 
+// looksLikeFlag also knows a flag's name behind one dash, or a typographic one as a word processor makes of two.
+func looksLikeFlag(all *pflag.FlagSet, text string) bool {
+	bare := strings.TrimLeft(text, dashes)
+	name, _, _ := strings.Cut(bare, "=")
+	return flagWord.MatchString(text) || bare != text && all.Lookup(name) != nil
+}
+
+const dashes = "-–—"
+
 // checkFlag is given each text that a command line sets a flag to.
-func checkFlag(f *pflag.Flag, given, args []string) error {
+func checkFlag(all *pflag.FlagSet, f *pflag.Flag, given, args []string) error {
 	_, isList := f.Value.(pflag.SliceValue)
 	kind := f.Value.Type()
 	for _, text := range given {
 		switch {
-		case flagWord.MatchString(text) && !slices.Contains(args, "--"+f.Name+"="+text):
+		case looksLikeFlag(all, text) && !slices.Contains(args, "--"+f.Name+"="+text):
 			return fmt.Errorf("it has no value, and would take %s for one: if that is meant, write --%s=%[1]s", text, f.Name)
 		case f.Name != "memo" && isBlank(text), strings.HasSuffix(kind, "Slice") && slices.ContainsFunc(strings.Split(text, ","), isBlank):
 			return errors.New("a value is empty, as that of an unset variable is: give one, or leave the flag out")

@@ -73,6 +73,7 @@ func TestAnUnsetVariableSendsNothing(t *testing.T) {
 	d := newDesk(t)
 	before := d.chain.Height()
 	d.want(1, "would take --dry-run", pay+"--memo --dry-run notes write a b")
+	d.want(1, "would take —dry-run", pay+"--memo —dry-run notes write a b")
 	d.want(64, "would take --reference=5", pay+"--memo --reference=5 notes write a b")
 	d.want(1, "is empty", pay+"--sponsor '' notes write a b")
 	d.want(1, "is empty", pay+"notes write '' a b")

@@ -308,7 +308,7 @@ export class Client {
     if (found || !(await this.#persist((signal) => testRow(this.#chain, account, (row) => hasUsed(row, reference), signal), limits))) return found;
     await this.sync(limits); // It may just have been used.
     return (await find()) ?? (await this.#findRejection(account, reference, limits))
-      ?? Promise.reject(new Unanswered(`reference ${reference} is used, by a transaction that waits, is pruned, or was rejected with a code of ordering`));
+      ?? Promise.reject(new Unanswered(`reference ${reference} is used or forgotten, and no endpoint shows its transaction: ask again, or ask an archive`));
   }
 
   /** Before charter format 3, only the account's history has what a node leg has rejected with a code of ordering. */
