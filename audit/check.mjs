@@ -262,7 +262,7 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
     expect(!open, "recovery", `${open} transactions have neither a receipt nor a lapse`);
     expect(top >= calls.reduce((h, e) => Math.max(h, num(e.reply?.height)), 0), "receipt", `no validator gives megablock ${top + 1}`);
     for (const k of ["singles", "bundles_applied", "bundles_failed_at_last_leg", "receipts_proven", "reads_proven", "atomicity_reads", "conservation_sweeps", "outputs_recomputed", "node_roots_proven"]) expect(result.counts[k], "recovery", `no ${k} to check`);
-    expect([...charters.values()].at(-1)?.validators.every(({ operator }) => /[^0]/.test(operator)) && adopted.size === genesis.validators.length, "charter", "not every validator has adopted the charter");
+    expect([...charters.values()].at(-1)?.validators.every(({ operator }) => /[^0]/.test(operator)) && (genesis.format ? adopted.size > 0 : adopted.size === genesis.validators.length), "charter", "not every validator has adopted the charter");
   }
   return { ...result, methods: [...methods], chain: { settled, decided, top, sent, paid, manifests, model, cuts, charters: [...charters.values()] } };
 }

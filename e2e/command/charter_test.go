@@ -2,11 +2,13 @@ package command
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"tidewater.example/megablock/client"
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/node/config"
@@ -23,6 +25,13 @@ func TestANewNetworkHasACouncilWithNoStepByHand(t *testing.T) {
 	Check(t, keyfile.Save(home.AccountKeyFile("alice"), Alice))
 	// One operator keeps its key elsewhere, and has saved its address on Windows.
 	Check(t, os.WriteFile(n.Nodes[0].Home.OperatorAddressFile(), []byte("\ufeff"+format.AddressOf(cold).Checksummed()+"\r\n"), 0o644))
+	if n.Genesis.Format >= genesis.Format3 { // as 'init --operator' sees to
+		n.EditGenesis(func(g *genesis.Genesis) {
+			g.Validators = slices.Clone(g.Validators)
+			g.Validators[0].Operator = format.AddressOf(cold)
+		})
+		Check(t, n.Genesis.Save(home.GenesisFile()))
+	}
 	Start(n.Nodes...)
 	AwaitReady(n.Nodes...)
 	if c := n.AwaitCharter(HasEveryOperator); c.Applications[1].Rules != 2 || c.Operators[0].Key != format.AddressOf(cold) {

@@ -123,6 +123,7 @@ func (t *Task) output(response protocol.ExecuteResponse) Output {
 	for i, result := range response.Results {
 		prefetch.At(t.segment.Txs[min(i+ahead, t.Size()-1)], len(format.ID{}))
 		segment.List[i] = format.Result{ID: t.id(i), Outcome: singleOutcome(result), Outputs: result.Outputs}
+		segment.List[i].Marks.RowCharge = t.segment.RowCharges[t.id(i)]
 	}
 	return Output{Result: report.Result{Root: response.Root, Outputs: segment.Root()}, segment: segment}
 }
