@@ -18,14 +18,31 @@ func TestAValidatorThatAnAbsentArchiveHasFilledGoesOnOnceThatReturns(t *testing.
 }
 
 func TestAnArchiveDoesNotBeginAnewWhileItsDiskIsNotMounted(t *testing.T) {
+	unmountFromAnArchive(t, "data")
+}
+
+func TestAnArchiveDoesNotBeginAnewWithoutTheDiskOfItsHistory(t *testing.T) {
+	unmountFromAnArchive(t, "data/history")
+}
+
+func TestAnArchiveStartsAlthoughItCannotNoteItsMounts(t *testing.T) {
+	v := NewNetworkOf(t, BuiltIn("ledger"), 1).Nodes[0]
+	v.Configure(func(c *config.Config) { c.History.Archive = true })
+	Check(t, os.MkdirAll(v.Home.MountMark()+"/in the way", 0o700))
+	Start(v)
+	Await(t, "it to run or stop", func() bool { return v.Process.Ended() || v.Status().GetReady() })
+}
+
+func unmountFromAnArchive(t *testing.T, dir string) {
 	n := NewNetworkOf(t, BuiltIn("ledger"), 1, 0)
 	archive := n.Nodes[1]
 	archive.Configure(func(c *config.Config) { c.History.Archive = true })
-	archive.SmallDisk()
+	dir = archive.Home.Path(dir)
+	archive.SmallDiskAt(dir)
 	Start(n.Nodes...)
 	AwaitReady(archive)
 	StopCleanly(archive)
-	Check(t, syscall.Unmount(archive.DataDir(), syscall.MNT_DETACH))
+	Check(t, syscall.Unmount(dir, syscall.MNT_DETACH))
 	Start(archive)
 	archive.Process.Doomed.Store(true)
 	if Await(t, "it to run or stop", func() bool { return archive.Process.Ended() || archive.Status() != nil }); !archive.Process.Ended() {
@@ -35,7 +52,7 @@ func TestAnArchiveDoesNotBeginAnewWhileItsDiskIsNotMounted(t *testing.T) {
 	WantText(t, archive.Logs(), "no longer mounted")
 
 	t.Log("a new disk in that place is the operator's choice")
-	Check(t, syscall.Mount("tmpfs", archive.DataDir(), "tmpfs", 0, "size=1g"))
+	Check(t, syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=1g"))
 	Start(archive)
 	AwaitReady(archive)
 }

@@ -47,7 +47,7 @@ func (h Home) MembersMark() string { return h.Path("MEMBERS") }
 // NetworkMark returns the file in which a follower notes whether the validators serve only members.
 func (h Home) NetworkMark() string { return h.Path("NETWORK") }
 
-// MountMark returns the file in which an archive notes where the disk with its data is mounted.
+// MountMark returns the file in which an archive notes where the disks with its data are mounted.
 func (h Home) MountMark() string { return h.Path("MOUNT") }
 
 // PassFile returns the path of the pass by which a follower finds its own sources.

@@ -8,4 +8,6 @@
 
 **Fix.** An archive notes the mount point of its data in the home's `MOUNT`. It refuses to start without its history if nothing is mounted there any more. A new disk in the same place needs no step.
 
-**Test.** `TestAnArchiveDoesNotBeginAnewWhileItsDiskIsNotMounted`.
+A model-run test of that fix (anvil-2) found that it missed a disk below `data/`, and kept an archive with a read-only home from starting. It now notes every disk, and only warns if it cannot.
+
+**Tests.** `TestAnArchiveDoesNotBeginAnewWhileItsDiskIsNotMounted`, `TestAnArchiveDoesNotBeginAnewWithoutTheDiskOfItsHistory` and `TestAnArchiveStartsAlthoughItCannotNoteItsMounts`.
