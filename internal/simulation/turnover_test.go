@@ -119,6 +119,7 @@ func (w *world) stormAtAmendments() {
 		}
 		w.calm = false
 		w.network.endLag()
+		w.relapse()
 		drawn := some(w.dice, kinds...)
 		for range 1 + w.IntN(5) {
 			pick(w.dice, drawn...)(pick(w.dice, w.validators()...))
