@@ -107,6 +107,9 @@ func TestAnApplicationThatFailsToImportBeyondTheHaltHeightReplays(t *testing.T) 
 	o.history.Retain(0)
 	meshtest.Await(t, "the application to be left to replay", func() bool {
 		restored, err := o.RestoreApplication(n.ctx, 0, unfit{}, 0)
+		if o.CannotHalt(0) {
+			t.Error("the halt gives it up, although peers have its heights")
+		}
 		return !restored && err == nil
 	})
 	n.expectKept(o, 1, halt)
