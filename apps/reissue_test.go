@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
 )
 
 func TestAPaymentForASettledInvoiceReachesNoNewOne(t *testing.T) {
@@ -13,7 +14,8 @@ func TestAPaymentForASettledInvoiceReachesNoNewOne(t *testing.T) {
 	network.Play(t, `
 		dave: invoices issue 7 @bob 500 60 0
 		alice: ledger withdraw USD 500; invoices pay @dave 7 all
-		dave: invoices collect @dave 7; ledger deposit @dave USD all`)
+		dave: invoices collect @dave 7; ledger deposit @dave USD all
+		wait 1000h`)
 	leg := func(app, method string, args ...format.Value) format.Leg {
 		return format.Leg{App: app, Call: format.EncodeCall(method, args...)}
 	}
@@ -25,7 +27,6 @@ func TestAPaymentForASettledInvoiceReachesNoNewOne(t *testing.T) {
 	}
 }
 
-// Half of the references agree in their low bits, and so lie on one long path of pages.
 func TestTheReferenceOfALapsedObjectStaysTaken(t *testing.T) {
 	t.Parallel()
 	network := start(t)
@@ -47,5 +48,37 @@ func TestTheReferenceOfALapsedObjectStaysTaken(t *testing.T) {
 		}
 		network.Play(t, fmt.Sprintf("dave: %s "+create, app, 99))
 		each("taken")
+	}
+}
+
+// At one a step, 180 are retired at any time.
+func TestRetiredReferencesStopGrowing(t *testing.T) {
+	t.Parallel()
+	network := start(t)
+	for reference := range 1000 {
+		network.Play(t, fmt.Sprintf("dave: auction list %d 1 0\nwait 10s", reference))
+	}
+	var size int
+	for page := range uint64(64) {
+		size += len(network.Get("auction", format.EncodeCall("retired", format.Uint(page))))
+	}
+	if size < 180*16 || size > 250*16 {
+		t.Errorf("they take %d bytes", size)
+	}
+}
+
+func TestAVeryLatePaymentForALapsedInvoiceReachesNoNewOne(t *testing.T) {
+	bug := knownbug.Expect(t, "a payment that comes half an hour after its unpaid invoice has gone reaches a new one with the same reference")
+	network := start(t)
+	network.Play(t, `
+		dave: invoices issue 7 @bob 500 60 0
+		wait 60s
+		dave: invoices tidy
+		wait 1799s
+		dave: invoices issue 7 @erin 500 60 0 => taken
+		wait 1s`)
+	network.Send("dave", "invoices issue 7 @erin 500 60 0")
+	if network.Send("bob", "ledger withdraw USD 500", "invoices pay @dave 7 all").Status == format.Applied {
+		bug.Errorf("Bob has paid Erin's invoice")
 	}
 }

@@ -79,22 +79,25 @@ function enqueue(id, again) { // pushes, then pops twice
 const lapsed = (r) => r[0] > 0n && r[0] <= leg.now, after = (s) => (positive(s), fit(leg.now + s));
 const object = (...id) => { const r = find(OBJECT[leg.app], ...id); must(!lapsed(r), "not_found"); return r; };
 const payIn = (r, p) => { const n = usd(p); r[0] = 0n; return n; };
-function retired(creator, reference) { // the key of the page at which the search ends, that page, and whether it has the reference
-  for (let at = 1n, bits = reference; ; at = 2n * at + (bits & 1n), bits >>= 1n) {
-    const page = get("retired", creator, at) ?? fill(17), has = page.slice(1, 1 + Number(page[0])).includes(reference);
-    if (has || page[0] < 16n) return { key: ["retired", creator, at], page, has };
+function search(creator, reference, wanted) { // among the retired IDs, whose entries are 32 hexadecimal digits
+  const mark = hex(H(unhex(creator.slice(1)), u64be(reference))).slice(0, 16);
+  for (let page = 1n, bits = BigInt("0x" + mark); ; page = 2n * page + (bits & 1n), bits >>= 1n) {
+    const entries = get("retired", page)?.[0].slice(2).match(/.{32}/g) ?? [], at = entries.findIndex((e) => wanted(e.startsWith(mark), leg.now < BigInt("0x" + e.slice(16))));
+    if (at >= 0 || entries.length < 64) return { page, entries, at, mark };
   }
 }
-function remove(creator, reference) {
-  put([OBJECT[leg.app], creator, reference], null);
+const retired = (...id) => search(...id, (own, holds) => own && holds).at >= 0;
+function remove(...id) {
+  const until = get(OBJECT[leg.app], ...id)[0] ? leg.now + 1800n : 2n ** 64n - 1n;
+  put([OBJECT[leg.app], ...id], null);
   if (leg.rules < 2) return;
-  const { key, page } = retired(creator, reference);
-  page[++page[0]] = reference;
-  put(key, page);
+  const { page, entries, at, mark } = search(...id, (_, holds) => !holds);
+  entries[at < 0 ? entries.length : at] = mark + hex(u64be(until));
+  put(["retired", page], ["0x" + entries.join("")]);
 }
 function create(reference, record) {
   const kind = OBJECT[leg.app], old = get(kind, leg.sender, reference);
-  must(leg.rules < 2 ? !old || lapsed(old) : !old && !retired(leg.sender, reference).has, "taken");
+  must(leg.rules < 2 ? !old || lapsed(old) : !old && !retired(leg.sender, reference), "taken");
   put([kind, leg.sender, reference], record);
   if (!old && record[0]) enqueue([leg.sender, reference], (id) => { const r = get(kind, ...id); return r && lapsed(r) ? remove(...id) : r?.[0]; });
 }

@@ -8,8 +8,8 @@
 // An object lapses at the time that its creator chose, and only if it has never
 // been paid into. Nothing that a stranger does brings that time nearer.
 //
-// From rules 2 on, an ID names one object for ever. So a payment, a bid or a
-// verdict that was signed for one cannot reach another, however late it comes.
+// From rules 2 on, an ID stays taken once its object is gone: for ever if that was paid into, and
+// otherwise for half an hour. So a payment, a bid or a verdict that is under way reaches no other.
 package owned
 
 import (
@@ -94,15 +94,15 @@ func (t Table[R]) Tidy(leg *appkit.Leg, _ struct{}) error {
 func (t Table[R]) examine(leg *appkit.Leg, id ID) bool {
 	r := t.records.Get(leg, id)
 	if r.lapsed(leg.Now) {
-		t.delete(leg, id)
+		t.delete(leg, id, false)
 		return false
 	}
 	return r.lapses != Never
 }
 
-func (t Table[R]) delete(leg *appkit.Leg, id ID) {
+func (t Table[R]) delete(leg *appkit.Leg, id ID, paid bool) {
 	if t.records.Delete(leg, id); leg.Rules >= retiringRules {
-		retire(leg, id)
+		retire(leg, id, paid)
 	}
 }
 
@@ -160,7 +160,7 @@ func Returning[R, A, V any](t Table[R], change func(*appkit.Leg, *Object[R], A) 
 			return values, err
 		}
 		if o.deleted {
-			t.delete(leg, a.id)
+			t.delete(leg, a.id, o.lapses == Never)
 		} else {
 			t.records.Set(leg, a.id, record[R]{o.lapses, o.Value})
 		}

@@ -10,7 +10,7 @@ import (
 // arrays of numbers opened up.
 func fields(v reflect.Value, list []any) []any {
 	switch field := v.Addr().Interface().(type) {
-	case *uint64, *string, *format.Address, *format.Hash:
+	case *uint64, *string, *blob, *format.Address, *format.Hash:
 		return append(list, field)
 	}
 	if v.Kind() == reflect.Array {
@@ -32,6 +32,8 @@ func encode[T any](record T) (values format.Values) {
 			values = append(values, format.Uint(*field))
 		case *string:
 			values = append(values, format.Text(*field))
+		case *blob:
+			values = append(values, format.Bytes([]byte(*field)))
 		case *format.Address:
 			values = append(values, field.Value())
 		case *format.Hash:
@@ -53,6 +55,8 @@ func decode[T any](values format.Values, record *T) bool {
 			*field = values[i].Uint
 		case *string:
 			*field = values[i].Data
+		case *blob:
+			*field = blob(values[i].Data)
 		case *format.Address:
 			*field = values[i].Address()
 		case *format.Hash:

@@ -1,7 +1,9 @@
 package model
 
 import (
-	"slices"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
 
 	"tidewater.example/megablock/format"
 )
@@ -56,33 +58,39 @@ func (r ownedRecord[R]) hasLapsed(now uint64) bool { return 0 < r.Lapses && r.La
 type owned[R any] struct {
 	*table[ownedID, ownedRecord[R]]
 	queue   queue[ownedID]
-	retired *table[ownedID, retiredPage] // by creator and page
+	retired *table[uint64, retiredPage]
 }
 
-type retiredPage struct {
-	Count      uint64
-	References [16]uint64
-}
+type retiredPage struct{ Entries blob }
 
-// pageFor returns the page at which the search for a reference ends, and whether that has it.
-func (o owned[R]) pageFor(id ownedID) (ownedID, bool) {
-	key := ownedID{id.Creator, 1}
+// A blob is any number of bytes.
+type blob string
+
+// search returns the first place on an ID's path whose entry is wanted, or else the first that has none, and the ID's fingerprint.
+func (o owned[R]) search(id ownedID, wanted func(own bool, until uint64) bool) (page uint64, at int, mark blob, found bool) {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(id.Creator[:], id.Reference))
+	page, mark = 1, blob(sum[:8])
 	for bit := 0; ; bit++ {
-		page := o.retired.get(key)
-		if has := slices.Contains(page.References[:page.Count], id.Reference); has || page.Count < 16 {
-			return key, has
+		entries := o.retired.get(page).Entries
+		for at = 0; at < 1024; at += 16 {
+			if at == len(entries) || wanted(entries[at:at+8] == mark, binary.BigEndian.Uint64([]byte(entries[at+8:at+16]))) {
+				return page, at, mark, at < len(entries)
+			}
 		}
-		key.Reference = key.Reference<<1 | id.Reference>>bit&1
+		page = page<<1 | binary.BigEndian.Uint64(sum[:])>>bit&1
 	}
 }
 
-// end deletes an object, and from rules 2 on retires its reference.
-func (o owned[R]) end(id ownedID) {
+// end deletes an object, and from rules 2 on retires its ID.
+func (o owned[R]) end(l *leg, id ownedID) {
+	until := l.now + 1800
+	if o.get(id).Lapses == 0 {
+		until = math.MaxUint64
+	}
 	if o.delete(id); o.app.rules >= 2 {
-		key, _ := o.pageFor(id)
-		page := o.retired.get(key)
-		page.References[page.Count] = id.Reference
-		o.retired.set(key, retiredPage{page.Count + 1, page.References})
+		page, at, mark, _ := o.search(id, func(_ bool, until uint64) bool { return until <= l.now })
+		old := o.retired.get(page).Entries
+		o.retired.set(page, retiredPage{old[:at] + mark + blob(binary.BigEndian.AppendUint64(nil, until)) + old[min(at+16, len(old)):]})
 	}
 }
 
@@ -96,7 +104,7 @@ func newOwned[R any](app *application, name string, first R, worth func(R) Amoun
 		table: newTable(app, name, atGenesis, func(r ownedRecord[R]) Amounts { return worth(r.Object) }),
 		queue: newQueue[ownedID](app),
 
-		retired: newTable(app, "retired", func(ownedID) (none retiredPage, _ bool) { return none, false }, nil),
+		retired: newTable(app, "retired", func(uint64) (none retiredPage, _ bool) { return none, false }, nil),
 	}
 }
 
@@ -105,7 +113,7 @@ func (o owned[R]) create(l *leg, lapses uint64, object R) {
 	id := ownedID{l.sender, l.uint(0)}
 	old, recorded := o.lookup(id)
 	require(!recorded || old.hasLapsed(l.now), "taken")
-	_, retired := o.pageFor(id)
+	_, _, _, retired := o.search(id, func(own bool, until uint64) bool { return own && l.now < until })
 	require(o.app.rules < 2 || !recorded && !retired, "taken")
 	o.set(id, ownedRecord[R]{lapses, object})
 	if recorded || lapses == 0 {
@@ -120,7 +128,7 @@ func (o owned[R]) tidy(l *leg) {
 		oldest := o.queue.pop()
 		switch r := o.get(oldest); {
 		case r.hasLapsed(l.now):
-			o.end(oldest)
+			o.end(l, oldest)
 		case r.Lapses != 0:
 			o.queue.push(oldest)
 		}
@@ -137,7 +145,7 @@ func (o owned[R]) update(steps func(*leg, *R) (stays bool)) func(*leg) {
 		require(!r.hasLapsed(l.now), "not_found")
 		before := l.purse.Coins
 		if !steps(l, &r.Object) {
-			o.end(id)
+			o.end(l, id)
 			return
 		}
 		for a, after := range l.purse.Coins {
