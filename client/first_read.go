@@ -3,6 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"time"
+
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
 // orient comes before a read. One node can show a new client any past height as the newest, and hide that the validators have changed.
@@ -22,22 +25,27 @@ func (c *Client) orient(ctx context.Context, o ReadOptions) error {
 	})
 }
 
-// seekLinks asks over a third of the power for the newest charter, or those who answer within 3 seconds.
+// seekLinks asks over a third of the power for the newest charter. It asks nobody twice and blames nobody, and takes at most
+// one try's time, or half of what the read has.
 func (c *Client) seekLinks(ctx context.Context, o ReadOptions) {
-	ctx, cancel := context.WithTimeout(ctx, max(o.Route.Retry.or(c.retry).timeout(), defaultAfter))
+	patience := max(o.Route.Retry.or(c.retry).timeout(), defaultAfter)
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_, _ = vouch(ctx, c, o, none, func(ctx context.Context, l *link) (*Terms, error) {
+	_, _ = vouch(ctx, c, o, none, func(ctx context.Context, l *link) (shown bool, _ error) {
 		for {
 			reply, err := c.getLinks(ctx, l, 0)
-			if err != nil {
-				return nil, err
+			if err != nil { // A node that is not current refuses once it has shown all its links.
+				return hasCode(callError(err), apiv1.ErrorCode_ERROR_CODE_CATCHING_UP), nil
 			}
-			terms, err := c.newReading(o).terms(reply)
+			_, err = c.newReading(o).terms(reply)
 			if len(reply.GetLinks()) == 0 || len(reply.GetCertificate()) > 0 && !errors.Is(err, errLinkMissing) {
-				return terms, nil // A node that is behind has still shown its links.
+				return true, nil
 			}
 		}
-	}, func(*Terms) bool { return true })
+	}, func(shown bool) bool { return shown })
 }
 
 // unlessDone has one caller do some work for all who need it at once.

@@ -90,3 +90,16 @@ func TestOneNodeCannotForgeAReadThatHasNoProof(t *testing.T) {
 		bug.Errorf("the client has taken a forged value")
 	}
 }
+
+// While the chain stands, nodes refuse to show their newest height. That must not have them avoided.
+func TestTheSearchForLinksHoldsUpNoReadOfAHaltedChain(t *testing.T) {
+	t.Parallel()
+	n := paidOnce(t)
+	for _, node := range n.nodes {
+		node.Set(apitest.Health{Lag: 1000})
+	}
+	c := n.defaultClient()
+	if c.SeekLinks(t.Context(), time.Minute); c.Avoided() > 0 {
+		t.Errorf("it avoids %d sound nodes", c.Avoided())
+	}
+}

@@ -13,3 +13,6 @@ A new Go client first asks over a third for links, as the TypeScript client's sy
 To refuse all such heights would end every archive's use after a change of keys. That is done only for the reference of a prepared file, which nothing else ties to its time. A root of all manifests would close both.
 
 Tests: `TestAPastQuorumCannotForgeAHeightThatOthersKeep`, and for the rest `TestRetiredKeysCannotForgeAReceiptOfTheirOwnTime`.
+
+A model-run test of this fix found that it delayed a receipt on a halted chain by 10 s (chisel-1). The live nodes refused to name a newest height, and the search for links had them avoided. It now blames nobody.
+Test: `TestTheSearchForLinksHoldsUpNoReadOfAHaltedChain`.
