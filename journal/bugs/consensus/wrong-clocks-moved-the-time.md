@@ -11,4 +11,4 @@ With two of four or four of seven clocks hours ahead, the chain goes on within 3
 
 **What failed.** Counting precommits too. None is earlier than its block, so the bound fed itself and gained three minutes in 20 s.
 
-**What is left.** Over two thirds with fast clocks still move the time. If a third is down or slow from a validator's start, its precommits lag until that is mended.
+**What is left.** Over two thirds with fast clocks still move the time. Slow clocks have [an entry of their own](slow-clocks-stopped-the-time.md).

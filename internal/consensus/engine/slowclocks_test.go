@@ -1,0 +1,97 @@
+package engine
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/slowtest"
+)
+
+// restartWith restarts validators one by one, with clocks that are off by so much.
+func (a *arena) restartWith(skew time.Duration, validators ...int) {
+	for _, i := range validators {
+		a.stop(i)
+		a.seats[i].skew = skew
+		a.start(i)
+		time.Sleep(time.Second)
+	}
+}
+
+// lagSoon returns how late the chain's time is after 20 more heights and a while.
+func (a *arena) lagSoon(t *testing.T) time.Duration {
+	from := a.seats[0].Newest()
+	if !a.within(time.Minute, func() bool { return a.seats[0].Newest() > from+20 }) {
+		t.Fatal("the chain stands")
+	}
+	time.Sleep(3 * clockSlack)
+	return time.Since(time.UnixMilli(a.seats[0].store.tip().Time))
+}
+
+func TestClocksBehindTheChainsTimeDoNotStopIt(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	for name, mishap := range map[string]func(a *arena){
+		"one is slow, one is down, and one restarts": func(a *arena) {
+			a.restartWith(-time.Hour, 3)
+			a.stop(2)
+			a.restartWith(0, 0)
+		},
+		"the slow one returns to a chain that has waited for it": func(a *arena) {
+			a.stop(2)
+			a.stop(3)
+			time.Sleep(2 * maxHeaderLead)
+			a.seats[3].skew = -time.Hour
+			a.start(3)
+		},
+		"over half are slow": func(a *arena) { a.restartWith(-time.Hour, 0, 1) },
+		"one is slow, one is down, and one is fast": func(a *arena) {
+			a.restartWith(-time.Hour, 3)
+			a.stop(2)
+			a.restartWith(time.Hour, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inArena(t, 0, []int64{30, 25, 25, 20}, func(t *testing.T, a *arena) {
+				a.start(0, 1, 2, 3)
+				time.Sleep(2 * time.Second)
+				mishap(a)
+				if lag := a.lagSoon(t); lag.Abs() > clockSlack+time.Second {
+					t.Errorf("the chain's time is %v late", lag)
+				}
+			})
+		})
+	}
+}
+
+// The one that is ahead may be a liar.
+func TestSlowClocksDoNotFollowAQuarterOfThePower(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.seats[3].skew = time.Hour
+		a.start(0, 1, 2, 3)
+		time.Sleep(2 * time.Second)
+		a.restartWith(-time.Hour, 0, 1, 2)
+		if lead := -a.lagSoon(t); lead > clockSlack {
+			t.Errorf("the chain's time is %v ahead", lead)
+		}
+	})
+}
+
+// To every validator this looks like a halt of 10 s, after which two clocks are fast.
+func TestAClockThatIsSlowByLessThanAHaltDoesNotDelayTheTime(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	bug := knownbug.Expect(t, "a slow clock that a quorum needs sets the time, unless it is behind the chain's")
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.start(0, 1, 2, 3)
+		time.Sleep(2 * time.Second)
+		for i := range 4 {
+			a.stop(i)
+		}
+		time.Sleep(time.Minute + 10*time.Second)
+		a.seats[2].skew = -time.Minute
+		a.start(0, 1, 2)
+		if lag := a.lagSoon(t); lag > clockSlack+time.Second {
+			bug.Errorf("the chain's time is %v late", lag)
+		}
+	})
+}
