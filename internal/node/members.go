@@ -18,8 +18,12 @@ import (
 
 const membersMark = "This node serves only members. While this file is here, it will not start without any.\n"
 
-// networkMarks are what a follower notes of its validators' answers, by whether they serve anyone.
-var networkMarks = map[bool]string{true: "A validator serves anyone.\n", false: "The validators serve only members.\n"}
+// networkMarks are what a follower notes of its validators' answers.
+var networkMarks = map[openness.Verdict]string{
+	openness.Open:    "A validator serves anyone.\n",
+	openness.Closed:  "The validators serve only members.\n",
+	openness.Doubted: "A validator serves only members, and too few others have answered.\n",
+}
 
 func (n *node) markMembers() error { return markMembers(n.home, n.config.API) }
 
@@ -44,20 +48,22 @@ type terms struct {
 	config config.API
 	// unlisted means that the node has had members, and has lost them without its operator's word.
 	unlisted bool
-	// network is what a follower has heard of the validators. It is [api.Served] on a validator.
-	network api.Strangers
+	// network is what a follower has heard of the validators. It is [openness.Open] on a validator.
+	network openness.Verdict
 }
 
 func (t terms) audience() api.Audience {
-	a := api.Audience{Members: map[string]api.Member{}, Strangers: t.network}
+	a := api.Audience{Members: map[string]api.Member{}, Strangers: api.Undecided}
 	for name, member := range t.config.Members {
 		a.Members[name] = api.Member(member)
 	}
 	switch {
 	case t.unlisted || len(a.Members) > 0:
 		a.Strangers = api.Refused
-	case t.config.ServeAnyone:
+	case t.config.ServeAnyone || t.network == openness.Open:
 		a.Strangers = api.Served
+	case t.network == openness.Closed:
+		a.Strangers = api.RefusedByNetwork
 	}
 	return a
 }
@@ -85,23 +91,25 @@ func (d *doorman) amend(change func(*terms)) bool {
 
 // guard sets the API's audience before it runs, and adds the services that keep it current.
 func (n *node) guard(server *api.Server) {
-	d := &doorman{terms: terms{config: n.config.API}, server: server}
+	d := &doorman{terms: terms{config: n.config.API, network: openness.Open}, server: server}
 	if n.isValidator() {
 		openness.Answer(n.network, server.ServesAnyone)
 		n.relay.SpeakFor(server)
 	} else {
-		d.terms.network = n.recallNetwork()
+		recalled := n.recallNetwork()
+		d.terms.network = recalled
 		surveys := []openness.Survey{openness.Direct(n.network), relay.Survey(n.network, n.genesis.Hash())}
 		if n.pass != nil {
 			surveys = append(surveys[1:], openness.Hearsay(n.network))
 			openness.Answer(n.network, func() bool { // for the followers that it feeds
 				d.mu.Lock()
 				defer d.mu.Unlock()
-				return d.terms.network != api.RefusedByNetwork
+				return d.terms.network == openness.Open || d.terms.network == openness.Unheard
 			})
 		}
 		n.add("openness", func(ctx context.Context) error {
-			return openness.Follow(ctx, n.book.Now, func(open bool) error { return n.noteNetwork(d, open) }, surveys...)
+			chain := openness.Chain{Validators: n.book.Now, Newest: n.consensus.Newest}
+			return openness.Follow(ctx, chain, recalled, func(v openness.Verdict) error { return n.noteNetwork(d, v) }, surveys...)
 		})
 	}
 	server.SetAudience(d.terms.audience())
@@ -111,23 +119,22 @@ func (n *node) guard(server *api.Server) {
 
 // recallNetwork returns what a follower goes by until the validators answer. A mark that is missing or
 // damaged says nothing, whatever history the node has: a restored home looks the same as an old one.
-func (n *node) recallNetwork() api.Strangers {
-	switch mark, _ := os.ReadFile(n.home.NetworkMark()); string(mark) {
-	case networkMarks[false]:
-		return api.RefusedByNetwork
-	case networkMarks[true]:
-		return api.Served
+func (n *node) recallNetwork() openness.Verdict {
+	mark, _ := os.ReadFile(n.home.NetworkMark())
+	for verdict, text := range networkMarks {
+		if string(mark) == text {
+			return verdict
+		}
 	}
-	return api.Undecided
+	return openness.Unheard
 }
 
-func (n *node) noteNetwork(d *doorman, open bool) error {
-	strangers := api.RefusedByNetwork
-	if open {
-		strangers = api.Served
-	}
-	if d.amend(func(t *terms) { t.network = strangers }) && !open {
+func (n *node) noteNetwork(d *doorman, verdict openness.Verdict) error {
+	switch changed := d.amend(func(t *terms) { t.network = verdict }); {
+	case changed && verdict == openness.Closed:
 		n.log.Warn("the validators serve only members, so this follower serves nobody: list its own in api.members, or set api.serve_anyone")
+	case changed && verdict == openness.Doubted:
+		n.log.Warn("a validator serves only members, so this follower serves nobody until it hears more of the others")
 	}
-	return wholefile.Write(n.home.NetworkMark(), []byte(networkMarks[open]), 0o644)
+	return wholefile.Write(n.home.NetworkMark(), []byte(networkMarks[verdict]), 0o644)
 }

@@ -3,7 +3,7 @@
 //
 // A network is open if validators with over a third of the power say that they serve anyone. So a faulty
 // third can neither open the followers of a closed network, nor shut those of an open one that hear the rest.
-// A follower that hears too few goes by any word that the network is closed.
+// A follower that hears too few is put in doubt by any word that the network is closed, unless its chain stands still.
 package openness
 
 import (
@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/mesh"
@@ -98,32 +99,56 @@ func judge(validators genesis.Roster, words map[int]bool) (open, known bool) {
 	return power[true] >= validators.Credible(), max(power[true], power[false]) >= validators.Credible()
 }
 
-// Follow calls note with the first verdict and with each change. It takes the surveys in turn until there is
+// A Verdict is what a follower knows of its network.
+type Verdict uint8
+
+// The verdicts. Only under Open are strangers served.
+const (
+	Unheard Verdict = iota
+	Open
+	Closed
+	Doubted // by too few to be believed
+)
+
+// A Chain is what the follower has of its network.
+type Chain struct {
+	Validators func() genesis.Roster
+	Newest     func() format.Height
+}
+
+// Follow calls note with each change of the verdict. It takes the surveys in turn until there is
 // one, and otherwise the last stands. It returns the error of note, or nil once ctx has ended.
-func Follow(ctx context.Context, validators func() genesis.Roster, note func(open bool) error, surveys ...Survey) error {
+func Follow(ctx context.Context, chain Chain, verdict Verdict, note func(Verdict) error, surveys ...Survey) error {
 	words, heard := map[int]bool{}, map[int]time.Time{}
-	var noted *bool
+	public, answered := chain.Newest(), false // If it is open, anyone may have the heights up to that.
 	for pause := askSoon; wait.Sleep(ctx, pause); {
 		maps.DeleteFunc(words, func(slot int, _ bool) bool { return time.Since(heard[slot]) > wordLife })
 		var open, known bool
 		for _, survey := range surveys {
 			asking, cancel := context.WithTimeout(ctx, askTimeout)
-			for slot, word := range survey(asking, validators()) {
+			for slot, word := range survey(asking, chain.Validators()) {
 				words[slot], heard[slot] = word, time.Now()
 			}
 			cancel()
-			if open, known = judge(validators(), words); known {
+			if open, known = judge(chain.Validators(), words); known {
 				break
 			}
 		}
-		known = known || slices.Contains(slices.Collect(maps.Values(words)), false)
-		if known && (noted == nil || *noted != open) {
-			if err := note(open); err != nil {
+		last, denied := verdict, slices.Contains(slices.Collect(maps.Values(words)), false)
+		switch {
+		case open:
+			verdict, public = Open, chain.Newest()
+		case known:
+			verdict = Closed
+		case denied && (verdict == Unheard || verdict == Open && chain.Newest() > public):
+			verdict = Doubted
+		}
+		if verdict != last {
+			if err := note(verdict); err != nil {
 				return err
 			}
-			noted = &open
 		}
-		if noted != nil {
+		if answered = answered || known || denied; answered {
 			pause = min(2*pause, askEvery) // other links are still coming up at first
 		}
 	}

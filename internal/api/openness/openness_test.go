@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -46,15 +47,16 @@ func TestANetworkIsOpenIfOverAThirdOfItsPowerIs(t *testing.T) {
 		began := time.Now()
 		type verdict struct {
 			minute int
-			open   bool
+			Verdict
 		}
 		var got []verdict
 		roster := slices.Repeat(genesis.Roster{{Power: 1}}, 4)
-		err := Follow(ctx, func() genesis.Roster { return roster }, func(open bool) error {
-			got = append(got, verdict{int(time.Since(began).Minutes()), open})
+		chain := Chain{func() genesis.Roster { return roster }, func() format.Height { return format.Height(time.Since(began)) }}
+		err := Follow(ctx, chain, Unheard, func(v Verdict) error {
+			got = append(got, verdict{int(time.Since(began).Minutes()), v})
 			return nil
 		}, Direct(network))
-		if want := []verdict{{1, true}, {4, false}, {6, true}, {7, false}}; err != nil || !slices.Equal(got, want) {
+		if want := []verdict{{1, Open}, {4, Closed}, {6, Open}, {7, Doubted}, {8, Closed}}; err != nil || !slices.Equal(got, want) {
 			t.Errorf("got %v and %v, want %v", got, err, want)
 		}
 	})
@@ -66,6 +68,24 @@ func TestASourceCanOnlyCloseAFollower(t *testing.T) {
 		sources.states.Store("oc--")
 		if words := Hearsay(sources)(t.Context(), slices.Repeat(genesis.Roster{{Power: 1}}, 4)); !maps.Equal(words, map[int]bool{1: false}) {
 			t.Errorf("it takes the words %v", words)
+		}
+	})
+}
+
+func TestAnOutageShutsNoFollowerBeforeItsNextHeight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, began := new(validators), time.Now()
+		network.states.Store("co--")
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		chain := Chain{
+			Validators: func() genesis.Roster { return slices.Repeat(genesis.Roster{{Power: 1}}, 4) },
+			Newest:     func() format.Height { return format.Height(time.Since(began) / time.Minute) },
+		}
+		got := map[format.Height]Verdict{}
+		err := Follow(ctx, chain, Open, func(v Verdict) error { got[chain.Newest()] = v; return nil }, Direct(network))
+		if err != nil || !maps.Equal(got, map[format.Height]Verdict{1: Doubted}) {
+			t.Errorf("got %v and %v", got, err)
 		}
 	})
 }
