@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/rules/order"
 )
 
@@ -32,4 +33,28 @@ func TestASuspendedApplicationIsNotCalledOverloaded(t *testing.T) {
 		t.Errorf("after the suspension it says %v", got.Outcome)
 	}
 	g.want(format.CodeSuspended, tx)
+}
+
+func TestBundlesThatCanNeverRunLeaveTheirPayerRoom(t *testing.T) {
+	t.Parallel()
+	for waiting, want := range map[int]format.Status{order.MaxPayerBytes / 2: format.Applied, order.MaxPayerBytes: format.Refused} {
+		g := adopted(t, 1)
+		var txs []*format.Tx
+		for bytes := 0; bytes < waiting; bytes += txs[0].Weight() {
+			d := g.draft(legA, legA)
+			d.Reference, d.NotAfter, d.Memo, d.Expiry = uint64(1+len(txs)), 200, make([]byte, format.MaxTxBytes/2), g.Height()+4
+			approved, _ := between(d, []byte{1}, 0, 0).Draft()
+			txs = append(txs, must.Get(approved.Sign(keyOf(1))))
+		}
+		g.time = 200
+		g.order(txs...)
+		if got := g.Admit(g.sign(keyOf(1), legA, legA)); got.Code != format.CodeBacklog {
+			t.Fatalf("while %d bytes can still run, the door says %v", waiting, got.Outcome)
+		}
+		g.time++
+		g.order()
+		if got := g.Admit(g.sign(keyOf(1), legA, legA)); got.Status != want {
+			t.Errorf("once %d bytes are late, the door says %v", waiting, got.Outcome)
+		}
+	}
 }

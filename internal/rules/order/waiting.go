@@ -38,6 +38,7 @@ type Page struct {
 	Lightest int
 
 	expiry format.Height // the earliest
+	timed  bool          // some bundle has times
 	steps  []byte        // from each index to the next, encoded
 	digest format.Hash   // of the IDs
 }
@@ -51,6 +52,7 @@ func newPage(bundles []*bundle.Bundle) *Page {
 		p.Every &= b.Apps
 		p.Lightest = min(p.Lightest, b.Load)
 		p.expiry = min(p.expiry, b.Tx.ID.Expiry())
+		p.timed = p.timed || b.HasTimes()
 		p.steps = codec.AppendUint(p.steps, b.Position.Index-last)
 		last = b.Position.Index
 		ids, charges = append(ids, b.Tx.ID[:]...), charges.with(b.Tx, b.RowCharge)
