@@ -275,7 +275,7 @@ func (c *cli) settleDemo(ctx context.Context, s *session, network networkView) (
 	if err != nil {
 		return receiptView{}, err
 	}
-	if err := c.awaitReady(ctx, nodes); err != nil {
+	if err := c.awaitReady(ctx, &nodes); err != nil {
 		return receiptView{}, err
 	}
 	s.awaitCharter(ctx)

@@ -5,10 +5,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/node/config"
 )
@@ -129,4 +131,29 @@ func TestInitCanBeRepeatedAfterAMistake(t *testing.T) {
 	succeed(t, os.Remove(stranger))
 	succeed(t, os.Mkdir(home.Path("signer/lost+found"), 0o700)) // as on a new disk
 	succeed(t, quietly(t, home, "init"))
+}
+
+func TestInitTakesAnOperatorsAddressThatIsAlreadyThere(t *testing.T) {
+	t.Parallel()
+	source, cold := config.Home(t.TempDir()), format.AddressOf(apitest.Key)
+	succeed(t, quietly(t, source, "init"))
+	for _, args := range [][]string{{"init"}, {"init", "--join", source.GenesisFile()}} {
+		home := config.Home(t.TempDir())
+		refuses := func(flags ...string) {
+			if err := quietly(t, home, slices.Concat(args, flags)...); err == nil || len(filesIn(t, home)) != 1 {
+				t.Fatalf("%q gives %v, and leaves %d files", args, err, len(filesIn(t, home)))
+			}
+		}
+		for _, path := range []string{home.OperatorKeyFile(), home.OperatorAddressFile()} {
+			plant(t, path)
+			refuses()
+			succeed(t, os.Remove(path))
+		}
+		succeed(t, os.WriteFile(home.OperatorAddressFile(), []byte(cold.Checksummed()), 0o600))
+		refuses("--operator", format.Address{1}.Checksummed())
+		succeed(t, quietly(t, home, args...))
+		if files := filesIn(t, home); files[home.OperatorAddressFile()] != cold.Checksummed() || files[home.OperatorKeyFile()] != "" {
+			t.Errorf("%q has made another operator", args)
+		}
+	}
 }

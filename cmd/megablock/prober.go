@@ -29,6 +29,8 @@ type prober struct {
 	tokens  map[string]string    // by canonical URL
 	callers []connect.HTTPClient // one for each URL
 	genesis *genesis.Genesis     // if set, the one that the nodes must report
+	// renew, if set, asks the network for its validators' URLs.
+	renew func(context.Context) []string
 }
 
 var errOtherGenesis = errors.New("it has another genesis than this home")
@@ -93,6 +95,19 @@ func (p prober) probe(ctx context.Context) networkStatus {
 	}
 	asking.Wait()
 	return all
+}
+
+// probeNewest is [prober.probe], but that it turns to the newest validators if some node is ready to prove them.
+func (p *prober) probeNewest(ctx context.Context) networkStatus {
+	all, next := p.probe(ctx), *p
+	if p.renew == nil || all.count(nodeStatus.GetReady) == 0 {
+		return all
+	}
+	if next.urls = p.renew(ctx); slices.Equal(next.urls, p.urls) || next.connect(nil) != nil {
+		return all
+	}
+	*p = next
+	return p.probe(ctx)
 }
 
 // makePrintable escapes each text of a status, which has no maps.
