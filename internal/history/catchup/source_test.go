@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"log/slog"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -143,21 +144,35 @@ func TestPeersThatLieOrStallAreBlamed(t *testing.T) {
 	}
 }
 
+// promptPeers are all in reach, and serve anything at once.
+type promptPeers struct{ mesh.Network }
+
+func (promptPeers) Self() mesh.Peer   { return 0 }
+func (promptPeers) Up(mesh.Peer) bool { return true }
+
+func (promptPeers) Serve(mesh.Topic, func(context.Context, mesh.Peer, []byte) ([]byte, error)) {}
+
+func (promptPeers) Call(context.Context, mesh.Peer, mesh.Topic, []byte) ([]byte, error) {
+	return page{payload: []byte{1}}.encode(), nil
+}
+
+// It takes fake time, since the liar is rightly asked too once an honest peer is late.
 func TestAPeerThatLiedElsewhereIsAskedLastButNotNever(t *testing.T) {
-	t.Parallel()
-	n := start(t, Config{})
-	o := n.nodes[0]
-	meshtest.Await(t, "every link", func() bool { return o.peers.unreachable() == nil })
-	o.config.Blame.Charge(1, blame.Forgery)
-	n.grow(1, 0)
-	var asked []mesh.Peer
-	for range 3 {
-		_, peer, err := ask(n.ctx, o.peers, request{kind: kindCertificate, height: 1}, pageBytes, onePage, asked...)
-		if err != nil || (peer == 1) != (len(asked) == 2) {
-			t.Fatalf("after %v it asks %d: %v", asked, peer, err)
+	synctest.Test(t, func(t *testing.T) {
+		g := historytest.Genesis(validators, 3, window)
+		config := Config{Genesis: g, Network: promptPeers{}, Engine: newEngine(), Blame: blame.New(g, slog.New(slog.DiscardHandler), nil)}
+		config.History, config.Log = catchuptest.OpenInMemory(t, g)
+		s := New(config)
+		config.Blame.Charge(1, blame.Forgery)
+		var asked []mesh.Peer
+		for range 3 {
+			_, peer, err := ask(t.Context(), s.peers, request{kind: kindCertificate, height: 1}, pageBytes, onePage, asked...)
+			if err != nil || (peer == 1) != (len(asked) == 2) {
+				t.Fatalf("after %v it asks %d: %v", asked, peer, err)
+			}
+			asked = append(asked, peer)
 		}
-		asked = append(asked, peer)
-	}
+	})
 }
 
 func TestAFollowerKeepsUpPastABadPeer(t *testing.T) {
