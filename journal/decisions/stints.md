@@ -27,3 +27,11 @@ A later stint could also have marked the record as lost. But a validator with a 
 A spare can come in with fewer answers: by a fresh block, or by a recovery without some validators. If it never reaches the rest, the two quorums may share only liars (`FRESH`).
 The nonce would close that for a fresh block, and not for a recovery. To demand a quorum of others would let one of four that votes and never answers keep a wiped validator out for good, which [was a bug](../bugs/consensus/wiped-without-vouchers.md).
 A peer that loses `data/` forgets the stints too. A machine that runs on, or is only paused, greets nobody anew, so two machines must still never run at once.
+
+## What a test of the fix found
+
+A model-run test on real processes found both.
+
+- **A key that is a quorum by itself asked nobody** (anvil-1). With powers of 10, 1, 1 and 1, the first machine decided the spare's heights anew before an answer came, and the chain forked.
+  Such a key now waits for over half of the power that has ever greeted its machine, or for 15 s. To wait for good would halt a chain that needs none of them, so a fail-back that reaches nobody is still unsafe. `TestAKeyThatIsAQuorumByItselfAsksItsPeersAfterAFailBack`.
+- **An earlier release's memo has no stint** (anvil-3). After going back to it, the next upgrade takes the machine's own former stint for a spare's, and counts as a reboot. The two look the same, so that stays.

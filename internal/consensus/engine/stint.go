@@ -88,3 +88,14 @@ func (v *voter) hearStints(shown []wire.Stint) {
 		}
 	}
 }
+
+// awaitsStints reports whether the key is a quorum by itself, and so must ask its peers although it needs none. It waits
+// for over half of the power that has ever greeted this machine, but only for [witnessPatience], since they may all be dead.
+func (e *Engine) awaitsStints() bool {
+	r := e.vouching()
+	if e.stints == nil || r.power(e.voter.self) < r.quorum || e.greeting.sinceLastJoined() >= e.greeting.patience {
+		return false
+	}
+	met := r.weigh(e.stints.hasMet)
+	return met > 0 && !e.greeting.allTestified() && 2*r.weigh(e.greeting.hasAnswered) <= met
+}

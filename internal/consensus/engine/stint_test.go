@@ -2,7 +2,9 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"math"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -128,6 +130,40 @@ func TestARolledBackKeyThatIsAQuorumByItselfDoesNotSignTwice(t *testing.T) {
 		}
 		if len(a.twice) > 0 {
 			bug.Errorf("it has signed twice")
+		}
+	})
+}
+
+func TestAKeyThatIsAQuorumByItselfAsksItsPeersAfterAFailBack(t *testing.T) {
+	t.Parallel()
+	inArena(t, 0, []int64{10, 1, 1, 1}, func(t *testing.T, a *arena) {
+		first, spare := a.seats[0], &seat{fs: vfs.NewMem(), chain: a.seats[0].chain}
+		a.start(0, 1, 2, 3)
+		must.Get(first.Await(t.Context(), 5))
+		check(t, errors.Join(signer.Recover(spare.fs, "signer", nil), signer.Void(spare.fs, "signer", 0)))
+		a.moveTo(0, spare)
+		if !a.decidesWithin(time.Minute, 15, 0, 1, 2, 3) || len(a.twice) > 0 {
+			t.Fatalf("the script has failed: %s, %v", spare.Status().Reason, a.twice)
+		}
+		a.setCut(func(from, _ int) bool { return from == 0 })
+		a.moveTo(0, first)
+		time.Sleep(witnessPatience / 2)
+		a.setCut(nil)
+		if !a.within(time.Second, func() bool { return strings.Contains(first.Status().Reason, "recover-signer") }) {
+			t.Errorf("once its peers have shown the spare's votes, it says: %s", first.Status().Reason)
+		}
+		a.stop(0)
+		check(t, errors.Join(signer.Recover(first.fs, "signer", nil), signer.Void(first.fs, "signer", 0)))
+		if a.start(0); !a.decidesWithin(time.Minute, 20, 0, 1, 2, 3) || len(a.twice) > 0 {
+			t.Fatalf("the chain does not go on (%s), or a key has signed %d times again", first.Status().Reason, len(a.twice))
+		}
+		a.stop(0, 1)
+		if a.start(0); !a.advancesWithin(2 * time.Second) {
+			t.Error("a restart waits for one dead peer of three")
+		}
+		a.stop(0, 2, 3)
+		if a.start(0); !a.advancesWithin(witnessPatience + 2*time.Second) {
+			t.Error("alone, it does not go on")
 		}
 	})
 }
