@@ -167,3 +167,20 @@ func TestAKeyThatIsAQuorumByItselfAsksItsPeersAfterAFailBack(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUpgradeAfterGoingBackToAnEarlierReleaseIsNoReboot(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "a memo without a stint takes the machine's own former stint for a spare's")
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		s := a.seats[1]
+		a.start(0, 1, 2)
+		must.Get(s.Await(t.Context(), 3))
+		a.stop(1)
+		earlier := must.Get(parseReminder(s.memo().Read()))
+		earlier.Stint = stint{}
+		must.Get(earlier.write(s.memo()))
+		if a.start(1); !a.advancesWithin(2 * witnessPatience) {
+			bug.Errorf("the chain stands")
+		}
+	})
+}
