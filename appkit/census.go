@@ -3,6 +3,7 @@ package appkit
 import (
 	"os"
 	"path/filepath"
+	"sync"
 
 	"tidewater.example/megablock/genesis"
 )
@@ -16,6 +17,24 @@ type census struct {
 	err             error // It stops only the rules that need the count.
 }
 
+// keepCensus returns a function that takes the census until one succeeds, so a restored file needs no restart.
+func keepCensus(options Options) func() census {
+	var (
+		mu    sync.Mutex
+		last  census
+		taken bool
+	)
+	return func() census {
+		mu.Lock()
+		defer mu.Unlock()
+		if !taken {
+			last = takeCensus(options)
+			taken = last.err == nil
+		}
+		return last
+	}
+}
+
 func takeCensus(options Options) (c census) {
 	accounts, mark := options.Accounts, filepath.Join(options.Dir, distinctMark)
 	if _, err := os.Stat(mark); err == nil && options.Dir != "" {
@@ -23,7 +42,7 @@ func takeCensus(options Options) (c census) {
 	}
 	if accounts == nil {
 		var file mappedFile
-		defer file.evict()
+		defer file.unmap()
 		accounts, c.err = options.Genesis.ReadAccounts(file.read)
 	}
 	c.listed, c.repeats = uint64(len(accounts)), genesis.Repeats(accounts)

@@ -92,7 +92,7 @@ type Host struct {
 	founders  func() map[Address]bool // or nil
 	schema    []byte                  // or nil
 	trials    trials
-	census    census
+	census    func() census          // or nil
 	table     atomic.Pointer[[]byte] // that the last execution has taught its [forecast]
 	// inSpareTime runs what is done for other copies. [Serve] gives that a low priority.
 	inSpareTime func(work func())
@@ -178,7 +178,10 @@ func Open(app App, options Options) (*Host, error) {
 		return nil, errors.Join(err, h.Close())
 	}
 	if app.Recount != nil {
-		h.census = takeCensus(options)
+		h.census = keepCensus(options)
+		if err := h.census().err; err != nil {
+			h.log.Warn("this copy cannot run newer rules without the genesis accounts: copy the file from another node", "from_rules", app.KitRules, "error", err)
+		}
 	}
 	return h, nil
 }

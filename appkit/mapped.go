@@ -30,3 +30,10 @@ func (m *mappedFile) evict() {
 		_ = unix.Madvise(*m, unix.MADV_DONTNEED) // It is only advice.
 	}
 }
+
+// unmap ends the mapping. Nobody may have kept the slice.
+func (m *mappedFile) unmap() {
+	if len(*m) > 0 {
+		_ = unix.Munmap(*m) // It fails only for a slice that is no mapping.
+	}
+}
