@@ -13,6 +13,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -25,9 +26,8 @@ func TestALedgerNamesABadAccountsFileAndGoesOnOnceItIsBack(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			path := filepath.Join(t.TempDir(), "accounts.bin")
-			g := &genesis.Genesis{Applications: apps.Genesis(len(accounts)), Accounts: must.Get(genesis.SaveAccounts(path, accounts))}
-			g.Accounts.File = path
+			g := withAccountsFile(t, accounts)
+			path := g.AccountsPath()
 			pay := func(host *appkit.Host, rules uint64) (protocol.ExecuteResponse, error) {
 				call := format.EncodeCall("transfer", accounts[1].Value(), format.Text("USD"), format.Uint(1))
 				return host.Execute(t.Context(), protocol.ExecuteRequest{
@@ -52,8 +52,8 @@ func TestALedgerNamesABadAccountsFileAndGoesOnOnceItIsBack(t *testing.T) {
 				t.Errorf("the log of the start does not name the file: %q", said)
 			}
 			must.Get(pay(host, 1))
-			if _, err := pay(host, 2); err == nil {
-				t.Error("rules 2 ran without the count")
+			if got, err := pay(host, 2); err == nil && got.Root != want.Root {
+				t.Error("without the file, rules 2 gave another root")
 			}
 			must.Get(genesis.SaveAccounts(path, accounts))
 			if got, err := pay(host, 2); err != nil || got.Root != want.Root {
@@ -61,4 +61,24 @@ func TestALedgerNamesABadAccountsFileAndGoesOnOnceItIsBack(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALedgerRunsRules2WithoutItsAccountsFile(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "a ledger whose accounts.bin is damaged or missing can stop when rules 2 begin")
+	options := appkit.Options{Genesis: withAccountsFile(t, []format.Address{{1}, {2}, {1}}), Dir: t.TempDir(), Keep: 1}
+	must.Get(0, must.Get(appkit.Open(ledger.App, options)).Close())
+	must.Get(0, os.Remove(options.Genesis.AccountsPath()))
+	host := must.Get(appkit.Open(ledger.App, options))
+	defer host.Close()
+	if _, err := host.Execute(t.Context(), protocol.ExecuteRequest{Parent: must.Get(host.Info(t.Context())).Version, Height: 1, Rules: 2}); err != nil {
+		bug.Errorf("%v", err)
+	}
+}
+
+func withAccountsFile(t *testing.T, accounts []format.Address) *genesis.Genesis {
+	path := filepath.Join(t.TempDir(), "accounts.bin")
+	g := &genesis.Genesis{Applications: apps.Genesis(len(accounts)), Accounts: must.Get(genesis.SaveAccounts(path, accounts))}
+	g.Accounts.File = path
+	return g
 }

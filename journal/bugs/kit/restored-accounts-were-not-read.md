@@ -10,4 +10,4 @@
 
 **Cost.** Each try hashes a damaged file again. That copy still waits under rules 2 until the file is back: its state does not show the repeats, and a guess could give another root than its peers'.
 
-**Test.** `TestALedgerNamesABadAccountsFileAndGoesOnOnceItIsBack`.
+**Test.** `TestALedgerNamesABadAccountsFileAndGoesOnOnceItIsBack`. The wait stays a known issue, shown by `TestALedgerRunsRules2WithoutItsAccountsFile`.
