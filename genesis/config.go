@@ -83,3 +83,8 @@ func (b *Book) GenesisOf(part format.Part) (_ *Genesis, founding bool) {
 	}
 	return &g, founding
 }
+
+// IsCorrected reports whether the council has ever corrected an application's config.
+func (b *Book) IsCorrected(part format.Part) bool {
+	return slices.ContainsFunc(*b.corrections.Load(), func(c correction) bool { return c.part == part })
+}

@@ -48,7 +48,8 @@ func TestOperatorsAddAValidatorAndReplaceKeysWithTheCommand(t *testing.T) {
 	WantText(t, Run(t, "amend", home, add), "north joins at "+spec.Mesh, "--motion 1")
 
 	rotate := RunJSON[printed](t, "amend", "keys", "--home", string(c.Nodes[1].Home), "validator1").Call
-	RunFailing(t, "has the keys that it will need, and not validator0", "amend", home, strings.Replace(rotate, "validator1", "validator0", 1))
+	misplaced := RunJSON[printed](t, "amend", "keys", "--home", string(c.Nodes[1].Home), "validator0").Call
+	RunFailing(t, "has the keys that it will need, and not validator0", "amend", home, misplaced)
 	RunFailing(t, "only the council and the validator's operator", "amend", home, "--key", c.Nodes[0].Home.OperatorKeyFile(), rotate)
 	WantText(t, c.amend(home, add+", "+rotate), "validator1 gets the consensus key", "in force")
 	v.Power = 0
@@ -296,10 +297,13 @@ func TestAnABCIApplicationIsAddedUnderLoad(t *testing.T) {
 func TestOperatorsAndACouncilApproveWithKeysThatStayOffline(t *testing.T) {
 	c := startCouncil(t, 1, 1)
 	online, vault := "--home="+c.ClientHome(), config.Home(c.ClientHome())
+	references := map[string]int{}
 	approve := func(name string, key ed25519.PrivateKey, args ...string) {
 		file := filepath.Join(t.TempDir(), name+".json")
-		Check(t, keyfile.Save(vault.AccountKeyFile(name), key))
-		Run(t, append([]string{"amend", online, "--from", format.AddressOf(key).Checksummed(), "--prepare", file, "--reference", "1"}, args...)...)
+		if references[name]++; references[name] == 1 {
+			Check(t, keyfile.Save(vault.AccountKeyFile(name), key))
+		}
+		Run(t, append([]string{"amend", online, "--from", format.AddressOf(key).Checksummed(), "--prepare", file, "--reference", fmt.Sprint(references[name])}, args...)...)
 		Run(t, "sign", "--home", string(vault), "--key", name, file)
 		WantText(t, Run(t, "send", online, file), "applied")
 		WantText(t, Run(t, "send", online, file), "applied", "rejected at leg 0: duplicate")
@@ -307,6 +311,10 @@ func TestOperatorsAndACouncilApproveWithKeysThatStayOffline(t *testing.T) {
 	board := testnet.Key("", "")
 	for _, v := range c.operators {
 		approve(v.Name, v.Key(v.Home.OperatorKeyFile()), "--motion", "1", "set council @"+format.AddressOf(board).Checksummed())
+	}
+	if c.Genesis.Format >= genesis.Format3 {
+		c.awaitStart(c.AwaitCharter(func(c *genesis.Charter) bool { return c.Nominee == format.AddressOf(board) }))
+		approve("board", board, "accept")
 	}
 	c.awaitStart(c.AwaitCharter(func(c *genesis.Charter) bool { return c.Council == format.AddressOf(board) }))
 	RunFailing(t, "the council is an account", "amend", online, "--key", c.Nodes[0].Home.OperatorKeyFile(), "--motion", "2", "set row_price 1")

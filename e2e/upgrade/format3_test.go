@@ -66,12 +66,17 @@ func TestTheCouncilCorrectsAConfigThatKeptAnApplicationFromStarting(t *testing.T
 		Run(t, append(args, "--key", n.Nodes[0].Home.OperatorKeyFile(), "--key", n.Nodes[1].Home.OperatorKeyFile())...)
 	}
 	n.AwaitCharter(HasEveryOperator)
-	pass(1, `install kv 0 singles_only "{\"commited_reads\":true}", application kv state suspended, application ledger state suspended`)
+	pass(1, `install kv 0 singles_only "{\"commited_reads\":true}", application kv state suspended, application ledger state suspended, `+
+		`install notary 2 bundles "", application notary state suspended`)
+	Await(t, "the notary to store a first state", func() bool { return strings.Contains(n.Nodes[0].Logs(), "application is running application=notary") })
 	pass(2, `application kv config "{\"committed_reads\":true,\"deterministic_prepare\":true}", application kv state running, `+
+		`application notary config "{}", application notary state running, `+
 		fmt.Sprintf("application ledger config %q, application ledger state running", BuiltIn("ledger")[0].Config))
 	AwaitReady(n.Nodes[:2]...)
 	height := ApplyKV(n, "count=1")
 	(&Books{Network: n}).Pay(n.Client)
+	stamp := client.Leg("notary", "stamp", format.Uint(0), format.Bytes(make([]byte, 32)), format.Uint(0))
+	must.Get(n.Client.Submit(Patient(t), SignedBy(Alice, stamp)))
 	Start(late)
 	AwaitReady(late)
 	WantKVCount(n, "1", height, n.Nodes...)

@@ -204,6 +204,11 @@ func (n *node) startApplication(part format.Part, name string) (*protocol.Client
 		s.config.Applications, s.nodeKey = current.Applications, n.keyInForce()
 	}
 	config := s.configOf(part) // first, so that it is never newer than the file
+	if n.book.IsCorrected(part) && s.config.Applications[name].Address == "" {
+		if err := n.shelveOutdated(name, config); err != nil {
+			return nil, err
+		}
+	}
 	endpoint, process, err := s.link(name, n.options)
 	if err != nil {
 		return nil, err

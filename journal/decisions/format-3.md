@@ -3,7 +3,7 @@
 Several bugs can be mended only by changing a result of ordering, and even a rejection's words are in a root. An old chain must replay, so each such change goes behind the format of the charter in force.
 A halt height could not carry them, since a replay would not know it. [The reference](../../docs/reference/charter.md#format-3) has the rules.
 
-The format should change once. **Until it is released, no real network can reach it:** `set format 3` is rejected in the old words, and such a charter or genesis does not parse. Tests, and a build with the tag `format3`, open it through package `unreleased`.
+The format should change once. **Until it is released, no real network can reach it:** `set format 3` is rejected in the old words, and such a charter or genesis does not parse. Tests, and a build with the tag `format3`, open it through package `unreleased`. The format is complete, and [this patch](format-3-opening.patch) releases it: use `git apply --3way`.
 
 | Rule | Mends |
 |---|---|

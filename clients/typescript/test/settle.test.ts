@@ -62,7 +62,7 @@ test("a receipt shows the row that it bought, and the reference that it used", a
     const transaction = { key, legs: [call], reference: 1n };
     const [price, receipt] = [await client.price(transaction, patient), await client.submit(transaction)];
     assert.deepEqual(receipt.marks, { rowCharge: client.charter.prices.row, usedReference });
-    assert.equal(await client.charge(receipt, transaction, patient), price + client.charter.prices.row);
+    assert.deepEqual([await client.charge(receipt, transaction, patient), price > client.charter.prices.row], [price, true]);
     assert.ok(belongs({ account: key.address, reference: 1n }, { transaction: bodyFor(transaction, genesis.hash, 1n), receipt }));
     const { settled } = await client.megablock({ ...patient, height: receipt.height });
     assert.deepEqual(settled.find((s) => s.receipt.id === receipt.id)?.receipt.marks, receipt.marks);

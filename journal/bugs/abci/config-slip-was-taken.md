@@ -13,7 +13,7 @@
 **A bug in the fix.** A model-run test found that it refused keys which differ in case for any program, although one may mean both (tenant-4). It now judges only the configs that megablock reads: `TestTheKeysOfAnotherProgramsConfigMayDifferOnlyInCase`.
 
 **A correction.** The command cannot run a stranger's program. So under [format 3](../../decisions/format-3.md) the council can replace the config of a suspended application whose root no manifest has given. No validator votes for such a root while it is suspended, or while its programs predate a correction.
-Each node reopens for that, which pauses the chain for about a second. One whose copy did start from the old config must have that data moved aside.
+Each node reopens for that, which pauses the chain for about a second. It first moves aside what a copy has stored under the old config, which a model-run test of the fix found missing (chisel-3). The operator must do that for a program that the node does not run, and restart it.
 See `TestTheCouncilCorrectsAConfigThatKeptAnApplicationFromStarting` and `TestNoRootCanComeOfAConfigThatIsReplaced`.
 
 **Tests.** `TestASlipInAConfigIsRefusedWhereItIsGiven`, `TestAmendChecksTheConfigOfABuiltInApplication`, `TestAValidatorFoundsNoChainOnAConfigThatItsAdapterRefuses`, `TestANodeIsReadyWithoutASuspendedApplicationThatHasNeverRun`.
