@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -71,5 +72,18 @@ func TestTheSearchForATimePassesAnArchivesGap(t *testing.T) {
 		if inGap := want >= 100 && want < 900; inGap != hasCode(err, apiv1.ErrorCode_ERROR_CODE_PRUNED) || !inGap && got != want {
 			t.Fatalf("it finds height %d for %d: %v", got, want, err)
 		}
+	}
+}
+
+func TestTheSearchForATimeFindsAStretchBetweenTwoGaps(t *testing.T) {
+	bug := knownbug.Expect(t, "a time between two gaps of an archive is called pruned")
+	_, err := searchTime(20_501, 250*time.Millisecond, func(height format.Height) (*format.Manifest, error) {
+		if height = cmp.Or(height, 1000); height < 200 || height > 210 && height < 900 {
+			return nil, &Error{Code: apiv1.ErrorCode_ERROR_CODE_PRUNED, Oldest: 900}
+		}
+		return &format.Manifest{Height: height, Time: 100 * int64(height)}, nil
+	})
+	if err != nil {
+		bug.Errorf("height 205 is kept, and was not found")
 	}
 }
