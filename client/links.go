@@ -133,7 +133,7 @@ func (c *Client) takeLinks(ctx context.Context, l *link, least format.Height) (*
 
 // fetchLinks asks until some endpoint has supplied a link. One that has none is not at fault.
 func (c *Client) fetchLinks(ctx context.Context) {
-	first := len(c.verifier.Charters())
+	newest := c.verifier.book.Newest()
 	select {
 	case c.searching <- struct{}{}:
 		defer func() { <-c.searching }()
@@ -144,7 +144,7 @@ func (c *Client) fetchLinks(ctx context.Context) {
 	defer cancel()
 	links, began := c.links(), time.Now()
 	order, done, open := rand.Perm(len(links)), make(chan struct{}, len(links)), 0
-	for len(c.verifier.Charters()) == first && len(order)+open > 0 && ctx.Err() == nil {
+	for c.verifier.book.Newest() == newest && len(order)+open > 0 && ctx.Err() == nil {
 		busy := c.downloads.busy(none, time.Now())
 		switch {
 		case busy:

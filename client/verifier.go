@@ -94,22 +94,22 @@ func (v *Verifier) signed(height format.Height, evidence []byte) (*Certificate, 
 	if known := v.known(height); v.suffices(known, evidence) {
 		return known, nil
 	}
-	charters := len(v.book.Charters())
+	newest := v.book.Newest()
 	verified, err := v.verify(height, evidence)
 	for v.lacking != nil && errors.Is(err, certificate.ErrUnknownRoster) {
-		if v.search(charters); len(v.book.Charters()) == charters {
+		if v.search(newest); v.book.Newest() == newest {
 			break
 		}
-		charters = len(v.book.Charters())
+		newest = v.book.Newest()
 		verified, err = v.verify(height, evidence)
 	}
 	return verified, err
 }
 
-// search looks for more than so many charters. All who want that at once share the search, or a liar could queue one for each
+// search looks for another charter than the newest. All who want that at once share the search, or a liar could queue one for each
 // of its replies. One that began before the caller came may have missed a new link, so the caller then stays for the next.
-func (v *Verifier) search(charters int) {
-	for joined, own := 0, false; joined < 2 && !own && len(v.book.Charters()) == charters; joined++ {
+func (v *Verifier) search(newest *genesis.Charter) {
+	for joined, own := 0, false; joined < 2 && !own && v.book.Newest() == newest; joined++ {
 		_, _, _ = v.searches.Do("", func() (any, error) {
 			own = true
 			v.lacking()
