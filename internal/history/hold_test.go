@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/rules/order"
@@ -70,5 +71,27 @@ func TestPeersHoldHeightsOnlyWithinBounds(t *testing.T) {
 			}
 			must.Get(order.Restore(g, must.Get(f.Certificate(c.base)).Manifest, f))
 		})
+	}
+}
+
+func TestAHoldLastsWhileTheDiskHasRoom(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "a slow snapshot loses its heights although the peer has room for them")
+	const last, held = minHeights + 40, 25
+	g := historytest.Genesis(4, 3, window)
+	g.BlockInterval.Duration = 30 * time.Second
+	chain, f := historytest.NewChain(g), open(t, g, vfs.NewMem(), Retention{Age: time.Second})
+	for chain.Height() < last {
+		f.add(chain.Next(nil))
+	}
+	f.Retain(last)
+	f.Hold(1, held)
+	f.diskUsage = func() (vfs.DiskUsage, error) { return vfs.DiskUsage{AvailBytes: 400 << 30}, nil }
+	large := *must.Get(f.summary(held + 1))
+	large.bytes += 100 << 30
+	f.summaries.forget(func(height format.Height) bool { return height == held+1 })
+	f.summaries.put(held+1, &large)
+	if f.check(f.Prune()); f.Base() > held {
+		bug.Errorf("with 400 GiB free, history starts above %d, and the peer needs it above %d", f.Base(), held)
 	}
 }

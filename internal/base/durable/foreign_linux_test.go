@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -40,5 +41,22 @@ func TestOnlyFilesThatCameFromElsewhereAreWrittenAgain(t *testing.T) {
 	}
 	if identify(must.Get(openIfDir(dir))).Born != 0 && !written("moved", past, false) {
 		t.Error("a file that was moved in is taken on trust")
+	}
+}
+
+// Only a second write saves a file whose failed sync another program has met. This shows that none is made.
+// The file's time lies ahead, so that it is no older than its birth, as after a plain cp, and shows any write.
+func TestAPlainCopyIntoAUsedDirectoryIsWrittenAgain(t *testing.T) {
+	t.Parallel()
+	attributeKeeper(t)
+	bug := knownbug.Expect(t, "a plain copy into a used directory is taken for saved")
+	dir, at := t.TempDir(), time.Now().Add(time.Hour).Truncate(time.Second)
+	must.Do(SyncTree(dir))
+	path := filepath.Join(dir, "copied")
+	must.Do(os.WriteFile(path, bytes.Repeat([]byte("moved"), 20_000), 0o600))
+	must.Do(os.Chtimes(path, at, at))
+	must.Do(SyncTree(dir))
+	if must.Get(os.Stat(path)).ModTime().Equal(at) {
+		bug.Errorf("the copy was not written again")
 	}
 }
