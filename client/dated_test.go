@@ -15,6 +15,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	ts "tidewater.example/megablock/internal/base/typescripttest"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
@@ -187,7 +188,14 @@ func (c chronicler) serve(t *testing.T) string {
 	return server.URL
 }
 
-func TestAPastQuorumCannotForgeTheFateOfAReference(t *testing.T) {
+func TestAPastQuorumCannotForgeTheFateOfAReference(t *testing.T) { readBesideAForger(t, false) }
+
+func TestAPastQuorumThatShowsItsCertificateLeavesNoReferenceUndecided(t *testing.T) {
+	readBesideAForger(t, true)
+}
+
+// readBesideAForger wants a reference's true fate. With showsPruned, the forger shows its certificate of a height that the others have pruned.
+func readBesideAForger(t *testing.T, showsPruned bool) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	d, alice, forger := newDynasty(), newKey(0), newKey(1)
 	d.amend(100, 1)
@@ -210,13 +218,20 @@ func TestAPastQuorumCannotForgeTheFateOfAReference(t *testing.T) {
 		"by a key that is not her lock": {own, sign(forger, true), true},
 		"with bytes that she did sign":  {byNewKey, own, false},
 	} {
+		if showsPruned && !c.pruned {
+			continue
+		}
 		t.Run(name, func(t *testing.T) {
+			undecided := t.Errorf
+			if showsPruned {
+				undecided = knownbug.Expect(t, "a past quorum's certificate of a pruned height leaves a reference undecided").Errorf
+			}
 			g := *d.Genesis()
 			g.Validators = slices.Clone(g.Validators)
 			for i := range g.Validators {
 				node := chronicler{dynasty: d, tx: c.real, pruned: c.pruned}
 				if i == 0 {
-					node = chronicler{dynasty: d, tx: c.forged, pruned: c.pruned, outcome: format.Outcome{Status: format.Rejected, Code: "funds"}}
+					node = chronicler{dynasty: d, tx: c.forged, pruned: c.pruned && !showsPruned, outcome: format.Outcome{Status: format.Rejected, Code: "funds"}}
 				}
 				g.Validators[i].API = node.serve(t)
 			}
@@ -224,8 +239,10 @@ func TestAPastQuorumCannotForgeTheFateOfAReference(t *testing.T) {
 			defer client.Close()
 			must.Get(client.Terms(t.Context(), ReadOptions{}))
 			q := HistoryQuery{Subject: format.Subject{Account: holder, Reference: 7}, NewestFirst: true}
-			if page, err := client.History(t.Context(), q, ReadOptions{Route: Route{Entry: []int{0}}}); err != nil || page.Entries[0].Outcome.Status != format.Applied {
-				t.Errorf("got %+v, %v", page, err)
+			if page, err := client.History(t.Context(), q, ReadOptions{Route: Route{Entry: []int{0}}}); err != nil {
+				undecided("got %v", err)
+			} else if page.Entries[0].Outcome.Status != format.Applied {
+				t.Errorf("got %+v", page)
 			}
 			ts.Concludes(t, `^"applied"$`, &g, 0, ts.Question{"reference", holder[:], 7})
 		})

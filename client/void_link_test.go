@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	ts "tidewater.example/megablock/internal/base/typescripttest"
 )
@@ -55,4 +56,35 @@ func TestAClientThatHasSavedAVoidLinkFollowsTheTrueChain(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAClientDropsTwoVoidAmendments(t *testing.T) {
+	void, live := newDynasty(), newDynasty()
+	void.amend(100)
+	live.amend(100)
+	void.amend(200, 1)
+	void.amend(300, 2)
+	followAfter(t, knownbug.Expect(t, "a client keeps two void amendments"), void, live)
+}
+
+// followAfter wants a client that has saved the links of a void chain to follow the live one, as a new client does.
+func followAfter(t *testing.T, bug *knownbug.Bug, void, live *dynasty) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	follow := func(d *dynasty, dir string, errorf func(string, ...any)) {
+		g := *d.Genesis()
+		g.Validators = slices.Clone(g.Validators)
+		for i := range g.Validators {
+			g.Validators[i].API = chronicler{dynasty: d}.serve(t)
+		}
+		client := must.Get(New(Config{Genesis: &g, Dir: dir, Retry: Retry{After: time.Hour, Tries: 4}}))
+		defer client.Close()
+		if terms, err := client.Terms(t.Context(), ReadOptions{}); err != nil || terms.InForce.Hash() != d.Newest().Hash() {
+			errorf("it lacks the charter in force: %v", err)
+		}
+	}
+	dir := t.TempDir()
+	live.time = 5
+	follow(live, t.TempDir(), t.Errorf)
+	follow(void, dir, t.Errorf)
+	follow(live, dir, bug.Errorf)
 }

@@ -10,6 +10,8 @@ Both clients now give up their newest link for a certificate that
 
 To take a third's unsigned word was not built: whoever is on the path could give it. It costs one more call when a node names a charter and does not supply it.
 
-If the void amendment took so much power from the true validators that they are no quorum under it, the true chain looks exactly like a forgery by retired keys. No client can tell them apart, and its links must be deleted by hand. So they must if two amendments, or a network's first charter, were voided.
+If the void amendment took so much power from the true validators that they are no quorum under it, the true chain looks exactly like a forgery by retired keys. No client can tell them apart, and its links must be deleted by hand.
+
+Two cases are open bugs, since nothing shows that they cannot be mended: two void amendments (`TestAClientDropsTwoVoidAmendments`), and a void first charter while the true chain has none. The second is known from the code alone: a restarted Go client did not show it.
 
 Test: `TestAClientThatHasSavedAVoidLinkFollowsTheTrueChain`.
