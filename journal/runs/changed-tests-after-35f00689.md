@@ -46,3 +46,7 @@ A model that wrote none of the change read the tests that were changed from `35f
 ## Not read
 
 No test was run. Most new test files, most of the product's code, the Spin models, and a few lines of `e2e/doors/statement_test.go` were not read.
+
+## Afterwards
+
+What remains of the bugs in 1 to 8 and 10 was listed in the known issues. Nobody has read the changes to `TestANetworkIsOpenIfOverAThirdOfItsPowerIs` and `e2e/upgrade/amend_test.go` that came after `99a5c866`.

@@ -41,3 +41,7 @@ Seen, and not followed up:
 | P2 | No validator gave megablock 3097. | Unknown. |
 
 It must be run again on a quiet machine.
+
+## A scene with hostile senders is unfinished
+
+[The patch](tests-at-35f00689-hostile-senders.patch) sends malformed and twin bundles to four validators under load. It still passed with rules-1 planted, and compares no heights of waiting, so it is not in the suite.
