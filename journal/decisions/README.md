@@ -45,6 +45,7 @@
 - [holdings](holdings.md): Holdings, in place of polls
 - [isolation](isolation.md): Keeping a slow application from the others
 - [kit-api](kit-api.md): What an author writes
+- [kit-rules](kit-rules.md): How the kit changes its own results
 - [kit-speed](kit-speed.md): The speed of executing and sealing
 - [kit-types](kit-types.md): Lists, scans, due work and later assets
 - [lanes](lanes.md): Lanes: gaps, reports, credit and hand-offs
@@ -104,6 +105,7 @@
 - [stalls-and-slow-links](stalls-and-slow-links.md): Stalls everywhere, and proposers on slow links
 - [standard-doors](standard-doors.md): Standard doors and packages
 - [starved](starved.md): A starved quorum on one machine
+- [stints](stints.md): A key on a second machine: stints, and no nonce in the chain
 - [store](store.md): The kit's store
 - [tail](tail.md): What set the p99 of a bad day
 - [termination](termination.md): Why every height ends

@@ -8,9 +8,12 @@
 - [audits-after-be37683](audits-after-be37683.md): The black-box audit after be37683
 - [audits-until-be37683](audits-until-be37683.md): Every promise, its verdict at be37683, and the audits until then
 - [bad-day](bad-day.md): What real machines said about the bad day
+- [changed-tests-after-35f00689](changed-tests-after-35f00689.md): A second reading of the changed tests
 - [changed-tests-after-5083a1bd](changed-tests-after-5083a1bd.md): The tests and promises that changed after 5083a1bd
 - [changed-tests](changed-tests.md): A second reading of every test that changed after be37683
+- [cost-of-the-fixes-after-5083a1bd](cost-of-the-fixes-after-5083a1bd.md): What the fixes after 5083a1bd cost in speed
 - [eight-cores](eight-cores.md): 100 validators of eight cores
+- [every-file-of-a-home](every-file-of-a-home.md): Every file of a home, and every disk in turn
 - [every-workload-again](every-workload-again.md): The workloads again, at most three at a time
 - [every-workload](every-workload.md): The workloads' verdicts, and three versions in turn
 - [first-version](first-version.md): The first version
@@ -25,6 +28,7 @@
 - [rush-again](rush-again.md): The door's workloads, after its late changes
 - [seeds-after-be37683](seeds-after-be37683.md): Sweeps of the simulation before the second release
 - [speed-until-be37683](speed-until-be37683.md): Every timed run before the first release
+- [tests-at-35f00689](tests-at-35f00689.md): Tests at 35f00689, and of the fixes after it
 - [tests-of-the-fixes-after-5083a1bd](tests-of-the-fixes-after-5083a1bd.md): New tests of 5083a1bd, and tests of the fixes that followed
 - [with-shares](with-shares.md): One machine, with shares at the door
 - [withhold-and-power](withhold-and-power.md): Why `withhold` and `power` collapsed on 100 machines

@@ -39,7 +39,8 @@
 - [gateway-reorders](gateway-reorders.md): `comet-rpc` reordered an account's transactions, and published those that then failed
 - [gateway-timeout-height](gateway-timeout-height.md): A payment applied long after its `timeoutHeight`
 - [import-by-earlier-rules](import-by-earlier-rules.md): An ABCI application failed for ever to import a state beyond the halt height
-- [lost-files-needed-an-operator](lost-files-needed-an-operator.md): An ABCI application that loses its files stays down
+- [import-outlasted-the-snapshot](import-outlasted-the-snapshot.md): A slow ABCI import never ended
+- [lost-files-needed-an-operator](lost-files-needed-an-operator.md): An ABCI application that lost its files stayed down
 - [new-program-asked-for-too-soon](new-program-asked-for-too-soon.md): After a vote, a node asked for the new program while it still needed the old
 - [replay-ignored-the-archive-mark](replay-ignored-the-archive-mark.md): A replay deleted an archive's ABCI past if the configuration said `archive = false`
 - [snapshot-past-halt-height](snapshot-past-halt-height.md): A snapshot took a node past its halt height, where the earlier program gave wrong answers

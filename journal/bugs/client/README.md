@@ -17,12 +17,16 @@
 - [new-client-missed-a-lapse](new-client-missed-a-lapse.md): A new client never learnt that saved bytes had lapsed
 - [null-detail-ended-the-client](null-detail-ended-the-client.md): One reply of a node ended the client's process
 - [one-liar-ended-a-payment](one-liar-ended-a-payment.md): One node's word made the client give a payment up as unfunded
+- [one-node-shortened-a-history](one-node-shortened-a-history.md): One node could shorten a history, forge a row, or show a new client the past
 - [one-nodes-row](one-nodes-row.md): One node's row decided about references and keys
 - [one-url-stopped-every-client](one-url-stopped-every-client.md): One operator's malformed URL kept every client from starting
 - [past-quorum-forged-a-reference](past-quorum-forged-a-reference.md): A past quorum forged the fate of today's reference
 - [reference-missed-a-known-fate](reference-missed-a-known-fate.md): `reference` missed fates that were known
+- [retired-keys-forged-their-time](retired-keys-forged-their-time.md): Retired keys could forge any height of their time
 - [searches-for-links-piled-up](searches-for-links-piled-up.md): A second of lies stalled a Go client's subscriptions for minutes
 - [signing-by-an-old-height](signing-by-an-old-height.md): A client could sign for heights that were pruned, and never learn the fate
+- [terms-waited-for-a-link-that-had-come](terms-waited-for-a-link-that-had-come.md): `Terms` went on waiting for a link that had come
+- [time-below-a-gap](time-below-a-gap.md): A time below an archive's gap was called pruned
 - [typescript-did-not-sign-anew](typescript-did-not-sign-anew.md): TypeScript did not sign anew after an expired receipt
 - [typescript-references-went-stale](typescript-references-went-stale.md): A paused validator made TypeScript's references stale
 - [typescript-sent-after-its-timeout](typescript-sent-after-its-timeout.md): TypeScript sent a payment long after its timeout
@@ -30,3 +34,5 @@
 - [typescript-twins-of-go-bugs](typescript-twins-of-go-bugs.md): Four more faults of the TypeScript client
 - [typescript-verified-an-undecided-block](typescript-verified-an-undecided-block.md): The TypeScript client verified a megablock that was never decided
 - [unknown-application-was-final](unknown-application-was-final.md): A refusal for an unknown application was taken as final
+- [used-reference-called-absent](used-reference-called-absent.md): A reference's use that could not be shown was called absent
+- [void-link-was-kept](void-link-was-kept.md): A client kept an amendment that a recovery had voided

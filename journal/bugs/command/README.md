@@ -16,10 +16,12 @@
 - [failed-init-could-not-be-repeated](failed-init-could-not-be-repeated.md): An init that had failed could not be repeated
 - [floor-saved-at-exit](floor-saved-at-exit.md): A command read below what `history --follow` had shown
 - [gaps-in-never-and-slips](gaps-in-never-and-slips.md): Gaps in the fixes for "never" and for slips
+- [help-passed-for-a-payment](help-passed-for-a-payment.md): A value of `-h` passed for a payment
 - [index-behind-a-pooler](index-behind-a-pooler.md): The indexer failed behind PgBouncer
 - [index-in-another-encoding](index-in-another-encoding.md): Memos were garbled in a database that is not UTF-8
 - [index-kept-void-heights](index-kept-void-heights.md): The index kept a void payment, and skipped a real one
 - [index-off-the-search-path](index-off-the-search-path.md): A schema of the user's name made the indexer abandon its index
+- [indexer-and-lost-connections](indexer-and-lost-connections.md): Three ways in which PostgreSQL's faults stopped the indexer
 - [indexer-did-not-wait-at-its-start](indexer-did-not-wait-at-its-start.md): The indexer did not wait at its start
 - [indexer-hung-on-a-frozen-database](indexer-hung-on-a-frozen-database.md): The indexer hung on a frozen PostgreSQL
 - [indexer-kept-an-old-schema](indexer-kept-an-old-schema.md): A running indexer wrote the old schema's names
@@ -33,6 +35,7 @@
 - [negative-numbers-were-text](negative-numbers-were-text.md): In SQLite, -500 was greater than 100
 - [never-without-evidence](never-without-evidence.md): Commands said "never" of payments that had applied, or could
 - [query-printed-another-value](query-printed-another-value.md): megablock query printed another value than an ABCI application had stored
+- [receipt-credited-a-copy](receipt-credited-a-copy.md): `receipt` exited with 0 for a rejected copy
 - [seen-height-not-synced](seen-height-not-synced.md): A power loss could lower the height that the command had seen
 - [sign-only-used-a-replaced-key](sign-only-used-a-replaced-key.md): `--sign-only` signed with a key that had been replaced
 - [singles-only-taken-for-abci](singles-only-taken-for-abci.md): The command took every singles_only application for an ABCI one, and conform began below its rules
@@ -41,6 +44,7 @@
 - [statement-lacked-a-holding](statement-lacked-a-holding.md): A reconciled statement left out a bond
 - [statement-outside-the-index](statement-outside-the-index.md): A statement gave another time's balance
 - [statement-showed-anothers-reference](statement-showed-anothers-reference.md): A statement showed another party's reference on a debit
+- [status-and-init-slips](status-and-init-slips.md): Three slips of `status` and `init`
 - [status-waited-for-a-refusal](status-waited-for-a-refusal.md): `status --wait` waited for ever on a healthy node with TLS or members
 - [tx-doubted-a-refusal](tx-doubted-a-refusal.md): megablock tx said that a bundle might yet settle which never could
 - [tx-misreported](tx-misreported.md): megablock tx misreported what a transaction did

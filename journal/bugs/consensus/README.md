@@ -6,10 +6,12 @@
 - [damaged-proof-shows-another-height](damaged-proof-shows-another-height.md): A damaged proof of an equivocation showed another height
 - [damaged-record-passes-for-torn](damaged-record-passes-for-torn.md): A damaged record passed for a torn one, and an honest key signed twice
 - [dead-follower-halts-the-chain](dead-follower-halts-the-chain.md): A dead follower halted a chain whose validators all ran
+- [fail-back-signs-twice](fail-back-signs-twice.md): A validator that failed back from a spare machine signed twice
 - [failed-rounds-filled-the-disk](failed-rounds-filled-the-disk.md): While rounds kept failing, one faulty proposer could fill every validator's disk
 - [false-builder](false-builder.md): A proposer could name another validator as the builder of its megablock
 - [first-signature-forgotten](first-signature-forgotten.md): Damage to two files could hide a key's first signature
 - [fork-advises-emptying](fork-advises-emptying.md): A node on the other side of a fork advised emptying its data
+- [halts-looked-at-again](halts-looked-at-again.md): Halts and alarms that were looked at again, and stay
 - [halts-that-stay](halts-that-stay.md): Three halts of consensus that stay open
 - [hanging-signer-passes-for-voting](hanging-signer-passes-for-voting.md): A validator whose signer's disk hung said that it voted
 - [honest-opening-called-a-lie](honest-opening-called-a-lie.md): A late recovery called an honest validator a liar
@@ -24,11 +26,13 @@
 - [minority-does-not-stop-a-height](minority-does-not-stop-a-height.md): A height commits although an honest minority has another result
 - [next-key-counts-itself](next-key-counts-itself.md): A key that was yet to start vouched to itself
 - [next-key-vouches](next-key-vouches.md): A key that was yet to start vouched for the one in force
+- [node-key-named-the-operator](node-key-named-the-operator.md): A thief of a node key could name the validator's operator
 - [old-machine-answers-for-its-successor](old-machine-answers-for-its-successor.md): An old machine answered for its successor
 - [old-reboot-waits-for-a-newcomer](old-reboot-waits-for-a-newcomer.md): A reboot that was long over halted the chain when a validator was added
 - [operator-names-a-followers-key](operator-names-a-followers-key.md): One operator could keep every validator, and a follower, from starting
 - [overlap](overlap.md): Why `overlap.json` fails: its quorum needs the slow links, and then every copy
 - [ran-alone](ran-alone.md): A validator that had once run alone could not join its network by the advice that it gave
+- [reboots-before-a-move](reboots-before-a-move.md): Reboots at the last height before a move halted the chain
 - [record-written-back](record-written-back.md): A backup that was written back in place passed for the signer's record
 - [recovered-with-only-odd-turns](recovered-with-only-odd-turns.md): A recovered validator with nearly all the power can fail round after round
 - [recovery-beside-a-bare-certificate](recovery-beside-a-bare-certificate.md): A recovery halts at a height of which a follower has only the certificate
@@ -42,10 +46,12 @@
 - [restored-newcomer-signs-twice](restored-newcomer-signs-twice.md): A validator that was restored to before it had power signed twice
 - [retired-keys-called-cut-off](retired-keys-called-cut-off.md): A validator with replaced keys said that it was cut off
 - [retiring-key-vouches](retiring-key-vouches.md): A key in its last height vouched for its successor, and the chain forked
+- [rollback-that-nobody-shows](rollback-that-nobody-shows.md): A rolled-back key signed again what no witness showed
 - [rolled-back-disk](rolled-back-disk.md): A validator whose disk was rolled back signed twice before its witness had answered
 - [said-voting-and-cast-no-vote](said-voting-and-cast-no-vote.md): A validator said that it voted, and cast no vote for 15 s
 - [second-keys-equivocation-unreported](second-keys-equivocation-unreported.md): An equivocation by a validator's next key was not reported
 - [short-book-bounds-an-abstention](short-book-bounds-an-abstention.md): A wiped validator fixed its abstention by a book that lacked a charter
+- [slow-clocks-stopped-the-time](slow-clocks-stopped-the-time.md): Slow clocks stopped the chain's time, so an expired payment applied
 - [slow-return-in-late-rounds](slow-return-in-late-rounds.md): A validator that restarted at the first height, with an application away, held up a chain that needed it
 - [stale-node-passes-for-current](stale-node-passes-for-current.md): A node passed off an ever older height as the newest
 - [stale-time-after-a-halt](stale-time-after-a-halt.md): As a halt ended, an expired file paid, and new payments were booked before the halt

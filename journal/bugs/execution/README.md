@@ -17,8 +17,10 @@
 - [false-split](false-split.md): One faulty proposer could stage a split, to raise an alarm, keep bundles out or fill a disk
 - [floods-from-fresh-keys](floods-from-fresh-keys.md): Floods of bundles from fresh keys made honest ones expire, or be refused
 - [held-megablocks-weigh-too-little](held-megablocks-weigh-too-little.md): Megablocks that were held for a lagging application counted for a small part of what they kept
+- [holdings-were-used-up](holdings-were-used-up.md): A stranger could keep an issuer's further assets out of all other applications
 - [hung-application-kept-batches](hung-application-kept-batches.md): A hung application kept everybody's batches in memory
 - [idle-copy-without-the-rules](idle-copy-without-the-rules.md): An idle program that lacked the rules in force stayed current, and answered by its old ones
+- [late-bundles-filled-the-room](late-bundles-filled-the-room.md): Bundles that could never run shut their payer out
 - [one-bundle-ended-any-node](one-bundle-ended-any-node.md): One unsigned bundle ended any node
 - [quarantine-halted-the-chain](quarantine-halted-the-chain.md): Quarantine did not let the other applications go on
 - [quarantined-bundle-left-no-evidence](quarantined-bundle-left-no-evidence.md): Under quarantine, a dispute over a bundle left no evidence and no line in the log

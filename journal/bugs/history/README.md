@@ -32,6 +32,7 @@
 - [faults-of-the-archives-fixes](faults-of-the-archives-fixes.md): Six faults that the fixes of history caused or left
 - [follower-could-not-replay-from-an-archive](follower-could-not-replay-from-an-archive.md): A follower without snapshots could not replay from an archive
 - [follower-made-an-archive](follower-made-an-archive.md): A follower that was made an archive never filled itself
+- [follower-with-a-pass-stopped-pruning](follower-with-a-pass-stopped-pruning.md): A listed follower with a pass kept validators from pruning
 - [founder-knows-no-peer](founder-knows-no-peer.md): A founder with an empty disk never returned
 - [heights-fetched-over-and-over](heights-fetched-over-and-over.md): A replay that was held up fetched the same heights over and over
 - [histories-below-a-gap](histories-below-a-gap.md): An archive with a gap called every history below it pruned
@@ -54,13 +55,16 @@
 - [one-peer-on-a-slow-link](one-peer-on-a-slow-link.md): A node with one honest peer on a slow link stayed behind for good
 - [passing-read-error-taken-for-damage](passing-read-error-taken-for-damage.md): An archive took a passing read error of its own for lost data, and skipped the states below its gap
 - [reads-below-a-leap](reads-below-a-leap.md): Reads of the last 60 heights were pruned after a leap
+- [receipts-called-pruned-in-a-backfill](receipts-called-pruned-in-a-backfill.md): Receipts were called pruned while the backfill fetched them
 - [remedy-for-lost-data](remedy-for-lost-data.md): After a third had lost its data, the handbook's remedy could fail, and no node named the height
 - [replay-holds-many-cuts](replay-holds-many-cuts.md): A node that caught up could hold a full cut for every height that was on its way
 - [replies-on-a-thin-link](replies-on-a-thin-link.md): Over a thin link, large chunks and pages were given up just before they arrived
 - [restore-awaits-a-link-after-the-last](restore-awaits-a-link-after-the-last.md): A restore waited for a link that did not exist
 - [results-of-a-copy-that-is-down](results-of-a-copy-that-is-down.md): Nobody fetched or claimed the results of a copy that was down
+- [safe-to-go-on-too-soon](safe-to-go-on-too-soon.md): A node called it safe to empty the next disk while history was still on its way
 - [seed-cuts-a-followers-connection](seed-cuts-a-followers-connection.md): A seed made a distant follower cut its own connection
 - [slow-peer-taken-to-have-pruned](slow-peer-taken-to-have-pruned.md): A peer that was still sending a height counted as having pruned it, and an archive skipped those states for good
+- [slow-replay-took-no-snapshot](slow-replay-took-no-snapshot.md): A slow application's replay never gave way to a snapshot
 - [small-retention-prunes-too-much](small-retention-prunes-too-much.md): A small retention in bytes lost most of its receipts to one file of the batch log
 - [snapshot-after-snapshot](snapshot-after-snapshot.md): On a slow link a node took one snapshot after another, and never arrived
 - [snapshot-outlasts-the-retention](snapshot-outlasts-the-retention.md): A node whose snapshot takes longer than its peers keep a height never catches up

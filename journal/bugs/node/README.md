@@ -3,6 +3,7 @@
 <!-- Generated by journal/index. -->
 
 - [application-from-another-release](application-from-another-release.md): A node restarted an application from another release
+- [archive-without-its-disk](archive-without-its-disk.md): An archive whose disk was not mounted began anew
 - [broken-log-ended-a-node](broken-log-ended-a-node.md): A node ended when the reader of its log did
 - [coming-application-taken-for-a-slip](coming-application-taken-for-a-slip.md): The section for a coming application kept every node from starting
 - [crash-beside-a-stalled-log](crash-beside-a-stalled-log.md): A process that crashed beside a stalled reader of its log did not end
@@ -18,18 +19,22 @@
 - [failed-sync-passed-for-done](failed-sync-passed-for-done.md): A sync that had failed could pass for done
 - [followers-served-strangers](followers-served-strangers.md): A private network's follower served strangers after a restore, or on one node's word
 - [followers-without-a-seat](followers-without-a-seat.md): Followers got no feed although there was room
+- [full-disk-outlasted-its-cause](full-disk-outlasted-its-cause.md): A node stayed down on a full disk although it could prune again
 - [genesis-never-synced](genesis-never-synced.md): A power loss soon after init emptied the genesis
 - [halt-before-save](halt-before-save.md): A node halted before its applications had saved the halt height
 - [halt-before-sync](halt-before-sync.md): A power loss after a halt cost an ABCI application blocks that its new rules could not run again
 - [halt-hid-a-failed-save](halt-hid-a-failed-save.md): A node exited with 0 at its halt height although an ABCI application had failed to save
 - [halt-hid-a-failed-sync](halt-hid-a-failed-sync.md): A node exited with 0 at its halt height although an ABCI application was not synced
+- [halt-judged-an-announced-application](halt-judged-an-announced-application.md): A halt failed beside an application that was only announced
 - [halt-passed-with-work-undone](halt-passed-with-work-undone.md): A halt exited with 0 although an application had work undone
 - [halt-starved-the-backfill](halt-starved-the-backfill.md): After an upgrade, a lost application that could not import never came back
 - [halt-waited-for-an-abandoned-application](halt-waited-for-an-abandoned-application.md): A node never exited at its halt height while any application was down
 - [halt-waits-for-an-import](halt-waits-for-an-import.md): At a chain's second upgrade, a node that had lost an application's data never halted
 - [hang-up-stopped-a-node](hang-up-stopped-a-node.md): SIGHUP stopped a node for good, even under nohup
+- [installed-application-was-not-retried](installed-application-was-not-retried.md): An application that could not be started at its installation stayed down
 - [moved-data-not-synced](moved-data-not-synced.md): A power loss soon after a move of the data destroyed the history
 - [orphans-as-process-one](orphans-as-process-one.md): As process 1 of a container, the node reaped no orphans
+- [outage-shut-an-open-follower](outage-shut-an-open-follower.md): In an outage, an open network's follower called everyone a stranger
 - [pass-outlived-its-member](pass-outlived-its-member.md): A removed member's follower read and submitted for 90 days
 - [reload-in-part](reload-in-part.md): A faulty configuration was applied in part, and a newly listed certificate stayed refused
 - [reserve-ignored-await-archive](reserve-ignored-await-archive.md): After a full disk, turning `await_archive` off did not let the node start
