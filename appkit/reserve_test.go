@@ -5,6 +5,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/knownbug"
 )
 
 // openFull returns a notebook that has reached its limit, on a network with one founder.
@@ -57,5 +58,19 @@ func TestFoundersCannotKeepOthersNumbersFromGrowing(t *testing.T) {
 		if code := noError(h.Execute(t.Context(), request)).Results[0].Code; code != c.code {
 			t.Errorf("case %d: another's record grows with the code %q", i, code)
 		}
+	}
+}
+
+func TestFoundersCannotKeepOthersRecordsFromGrowingByAByte(t *testing.T) {
+	bug := knownbug.Expect(t, "founders can fill a state so that others' payments fail")
+	founder := Address{7}
+	h := openFull(t, founder)
+	for id := range uint64(7) {
+		added := note(10+id, 1)
+		added.Sender = founder
+		settle(t, h, added)
+	}
+	if code := settle(t, h, note(1, 2))[0].Code; code != "" {
+		bug.Errorf("another's record cannot grow by a byte: %s", code)
 	}
 }

@@ -22,3 +22,17 @@ func TestOneRightClockKeepsTheChainsTime(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowClockDoesNotHelpFastOnesToMoveTheTime(t *testing.T) {
+	bug := knownbug.Expect(t, "fast clocks on half of the power move the chain's time beside a slow one")
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.start(0, 1, 2, 3)
+		time.Sleep(2 * time.Second)
+		a.restartWith(-time.Hour, 2)
+		a.stop(3)
+		a.restartWith(time.Hour, 0, 1)
+		if ahead := -a.lagSoon(t); ahead > time.Minute {
+			bug.Errorf("it is %v ahead", ahead.Round(time.Minute))
+		}
+	})
+}

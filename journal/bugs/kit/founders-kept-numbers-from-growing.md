@@ -10,4 +10,6 @@
 
 **Cost.** In a full state each write also parses the old and the new record. Where records are mostly small numbers that strangers can raise, they can now take some of the reserve.
 
+**What stays.** A text still cannot grow there, nor can a number without `KitRules`. `TestFoundersCannotKeepOthersRecordsFromGrowingByAByte` is expected to fail.
+
 **Test.** `TestFoundersCannotKeepOthersNumbersFromGrowing`.
