@@ -108,6 +108,11 @@ func TestFormat3BoundsTheDepthOfAConfig(t *testing.T) {
 }
 
 func TestAThiefOfTheNodeKeyCannotNameTheOperator(t *testing.T) {
+	bug, old := knownbug.Expect(t, "a thief of the node key can name the operator"), newGoverned(t, 3, 1, 1)
+	old.order(old.sign(nodeKey(0), order.AdoptLeg(account(66), nil)), old.adoption(1), old.adoption(2))
+	if old.book.Newest().Operators[0].Key == account(66) {
+		bug.Errorf("it shows under format 2")
+	}
 	unreleased.AllowFormat3(t)
 	g, thief := newGoverned(t, 3, 1, 1), account(66)
 	g.genesis.Format, g.genesis.Validators[0].Operator, g.genesis.Validators[1].Operator = genesis.Format3, account(1), account(2)
