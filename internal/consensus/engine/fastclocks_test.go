@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 func TestOneRightClockKeepsTheChainsTime(t *testing.T) {
@@ -28,11 +29,28 @@ func TestASlowClockDoesNotHelpFastOnesToMoveTheTime(t *testing.T) {
 	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
 		a.start(0, 1, 2, 3)
 		time.Sleep(2 * time.Second)
-		a.restartWith(-time.Hour, 2)
 		a.stop(3)
+		a.restartWith(-time.Hour, 2)
 		a.restartWith(time.Hour, 0, 1)
 		if ahead := -a.lagSoon(t); ahead > time.Minute {
 			bug.Errorf("it is %v ahead", ahead.Round(time.Minute))
+		}
+	})
+}
+
+// Here the slow validator has still heard the right clock.
+func TestFastClocksBesideASlowOneDoNotHaltTheChain(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	bug := knownbug.Expect(t, "a quorum of fast and slow clocks halts the chain")
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.start(0, 1, 2, 3)
+		time.Sleep(2 * time.Second)
+		a.restartWith(-time.Hour, 2)
+		a.stop(3)
+		a.restartWith(time.Hour, 0, 1)
+		from := a.seats[0].Newest()
+		if !a.within(time.Minute, func() bool { return a.seats[0].Newest() > from+20 }) {
+			bug.Errorf("it gains %d heights in a minute", a.seats[0].Newest()-from)
 		}
 	})
 }

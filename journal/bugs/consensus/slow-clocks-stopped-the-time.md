@@ -15,6 +15,7 @@ Both rules need the unrefuted clocks to hold a third of the power. Otherwise one
 **Not chosen.** To refuse blocks by the wall clock lets one fast clock beside an outage stop the ordering.
 
 **Cost.** Fast clocks and refuted slow ones now add up: if they are a quorum together, and no right clock is heard, the time moves ahead. That still takes wrong clocks on over two thirds. It is an open bug, and `TestASlowClockDoesNotHelpFastOnesToMoveTheTime` is expected to fail.
+If only the slow validator has heard a right clock, the chain halts instead: `TestFastClocksBesideASlowOneDoNotHaltTheChain`. Probably it refuses the header that the fast ones have dated; that was not traced.
 
 **What stays.** A slow clock that is not behind the chain's time, as after a longer halt or a gradual drift, sets the time if a quorum needs it or if it has the median. The time then runs, but late.
 Every validator sees just what it would if that clock were right and the others fast, so no rule serves both cases. A time that is ahead could never be taken back.
