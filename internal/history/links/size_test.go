@@ -29,7 +29,7 @@ func TestACharterDoesNotRepeatTheOpeningBalances(t *testing.T) {
 
 // firstCharterSize gives g a config of a mebibyte, and measures the first charter of its chain.
 func firstCharterSize(g *genesis.Genesis) int {
-	g.Applications[0].Config = []byte(`"`+strings.Repeat("a", 1<<20)+`"`)
+	g.Applications[0].Config = []byte(`"` + strings.Repeat("a", 1<<20) + `"`)
 	adopt := format.Draft{Genesis: g.Hash(), Expiry: 2, Legs: []format.Leg{order.AdoptLeg(format.Address{1}, nil)}}
 	charter := historytest.NewChain(g).Next([]*format.Tx{must.Get(adopt.Sign(certificatetest.Key(0)))}).Record.Announced()
 	return len(charter.Encode())
