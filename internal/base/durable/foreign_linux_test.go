@@ -7,9 +7,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
+
+// forgetInode erases the note of a sync that was cut off in a deleted file with the same inode, which would have this one written again.
+func forgetInode(path string) {
+	file := must.Get(vfs.Default.Open(path))
+	defer file.Close()
+	_ = syncNote(file).Erase() // There is seldom one.
+}
 
 // A file's time shows whether it was written.
 func TestOnlyFilesThatCameFromElsewhereAreWrittenAgain(t *testing.T) {
@@ -24,6 +33,7 @@ func TestOnlyFilesThatCameFromElsewhereAreWrittenAgain(t *testing.T) {
 			must.Do(file.Close())
 		}
 		must.Do(os.Chtimes(file.Name(), at, at))
+		forgetInode(file.Name())
 		must.Do(SyncTree(dir))
 		if !bytes.Equal(must.Get(os.ReadFile(file.Name())), content) {
 			t.Errorf("%s has changed", name)
@@ -55,6 +65,7 @@ func TestAPlainCopyIntoAUsedDirectoryIsWrittenAgain(t *testing.T) {
 	path := filepath.Join(dir, "copied")
 	must.Do(os.WriteFile(path, bytes.Repeat([]byte("moved"), 20_000), 0o600))
 	must.Do(os.Chtimes(path, at, at))
+	forgetInode(path)
 	must.Do(SyncTree(dir))
 	if must.Get(os.Stat(path)).ModTime().Equal(at) {
 		bug.Errorf("the copy was not written again")
