@@ -37,12 +37,6 @@ func TestFreeGrowthDoesNotOpenTheReserve(t *testing.T) {
 			t.Errorf("%+v: a stranger's record beyond the limit gets the code %q", c, code)
 		}
 	}
-	bug, free := knownbug.Expect(t, "with a bounded free_growth, strangers can fill the reserve"), note(10, 1)
-	free.LegGrowth = new(uint64(200))
-	request := protocol.ExecuteRequest{Parent: noError(h.Info(t.Context())).Version, Rules: 2, Items: []protocol.Item{free}} // Format 2 sends no FreeGrowth.
-	if noError(h.Execute(t.Context(), request)).Results[0].Code == "" {
-		bug.Errorf("a stranger has added a record beyond the limit")
-	}
 }
 
 func TestFoundersCannotKeepOthersNumbersFromGrowing(t *testing.T) {

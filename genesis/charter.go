@@ -10,7 +10,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
-	"tidewater.example/megablock/internal/base/unreleased"
 )
 
 // The formats that a charter can name.
@@ -19,17 +18,11 @@ const (
 	FormatGenesis = 1
 	// Format is that of the first charter, unless the genesis names another.
 	Format = 2
-	// Format3 has the rules of ordering that would change an old chain's results. Only tests can reach it yet.
+	// Format3 has the rules of ordering that would change an old chain's results.
 	Format3 = 3
+	// NewestFormat is the last that this release follows.
+	NewestFormat = Format3
 )
-
-// NewestFormat returns the last that this release follows.
-func NewestFormat() uint64 {
-	if unreleased.Format3() {
-		return Format3
-	}
-	return Format
-}
 
 // Limits on a charter.
 const (
@@ -185,8 +178,8 @@ func ParseCharter(b []byte) (*Charter, error) {
 		r.Tag(tagCharter, "a charter")
 		r.Fill(c.Previous[:])
 		c.Start, c.Format = format.Height(r.Uint()), r.Uint()
-		if c.Format < Format || c.Format > NewestFormat() {
-			r.Fail("a charter of format %d, where this release follows format %d", c.Format, NewestFormat())
+		if c.Format < Format || c.Format > NewestFormat {
+			r.Fail("a charter of format %d, where this release follows format %d", c.Format, NewestFormat)
 		}
 		r.Fill(c.Council[:])
 		c.BlockInterval.Duration, c.Quarantine = time.Duration(min(r.Uint(), math.MaxInt64)), r.Bool()

@@ -12,7 +12,6 @@ import (
 
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
-	"tidewater.example/megablock/internal/base/unreleased"
 )
 
 const vectorFile = "testdata/genesis.json"
@@ -50,7 +49,6 @@ const pricedFile, pricedHash = "testdata/priced.json", "29211a536e4bf14cfbc7cdc5
 const format3File, format3Hash = "testdata/format3.json", "d5095468b39609d3df99a61849f42f2dbe0c1a7b08f965f33c15dc77f29f73d8"
 
 func TestHashVectorsWithFoundersAndPrices(t *testing.T) {
-	unreleased.AllowFormat3(t)
 	for file, want := range map[string]string{foundedFile: foundedHash, pricedFile: pricedHash, format3File: format3Hash} {
 		if got := must.Get(genesis.Load(file)).Hash().String(); got != want {
 			t.Errorf("the hash of %s has changed to %s", file, got)

@@ -76,7 +76,7 @@ func (c *cli) genesisCommand() *cobra.Command {
 				return err
 			}
 			for _, v := range g.Validators {
-				if g.Format >= genesis.Format3 && v.Operator == (format.Address{}) {
+				if v.Operator == (format.Address{}) {
 					c.note(`warning: the entry of %s has no "operator", so its node key will name one`, v.Name)
 				}
 			}

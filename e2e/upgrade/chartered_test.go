@@ -9,7 +9,6 @@ import (
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/unreleased"
 	"tidewater.example/megablock/internal/node/config"
 )
 
@@ -64,11 +63,8 @@ func TestAChainOfTheFirstCharteredReleaseGoesOn(t *testing.T) {
 	AwaitReady(n.Nodes...)
 	WantKVCount(n, "1", halt, archive)
 	stamp(2)
-	checkFormat3 := func(*Node) {}
-	if unreleased.Format3() {
-		checkFormat3 = passFormat3(n)
-		stamp(3)
-	}
+	checkFormat3 := passFormat3(n)
+	stamp(3)
 	last := ApplyKV(n, "count=2")
 	b.CheckRecovered(n.Nodes...)
 	b.CheckState(n.Connect(archive), first)

@@ -14,15 +14,8 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/base/must"
-	"tidewater.example/megablock/internal/base/unreleased"
 	"tidewater.example/megablock/internal/node/testnet"
 )
-
-func needFormat3(t *testing.T) {
-	if !unreleased.Format3() {
-		t.Skip("it needs GOFLAGS=-tags=format3")
-	}
-}
 
 // passFormat3 has an old network take the status's advice, and then use the new rules. It returns a check of what a node keeps of that.
 func passFormat3(n *Network) (check func(*Node)) {
@@ -54,7 +47,6 @@ func passFormat3(n *Network) (check func(*Node)) {
 }
 
 func TestTheCouncilCorrectsAConfigThatKeptAnApplicationFromStarting(t *testing.T) {
-	needFormat3(t)
 	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 1, 0)
 	n.EditGenesis(func(g *genesis.Genesis) { g.Applications[0].Config = json.RawMessage(`"a slip"`) })
 	ServeKV(KVStore(t, "socket"), n.Nodes...)
@@ -87,7 +79,6 @@ func TestTheCouncilCorrectsAConfigThatKeptAnApplicationFromStarting(t *testing.T
 }
 
 func TestAValidatorFoundsNoChainThatGivesItAnotherOperator(t *testing.T) {
-	needFormat3(t)
 	n := NewNetworkOf(t, BuiltIn("ledger"), 1)
 	v := n.Nodes[0]
 	Check(t, os.Remove(v.Home.OperatorAddressFile()))

@@ -3,7 +3,7 @@
 Several bugs can be mended only by changing a result of ordering, and even a rejection's words are in a root. An old chain must replay, so each such change goes behind the format of the charter in force.
 A halt height could not carry them, since a replay would not know it. [The reference](../../docs/reference/charter.md#format-3) has the rules.
 
-The format should change once. **Until it is released, no real network can reach it:** `set format 3` is rejected in the old words, and such a charter or genesis does not parse. Tests, and a build with the tag `format3`, open it through package `unreleased`. The format is complete, and [this patch](format-3-opening.patch) releases it: use `git apply --3way`.
+The format should change once. So it stayed behind a build tag until it was complete. A new network now starts with it, and `status` asks an old one for the motion. Any further change of a result needs format 4.
 
 | Rule | Mends |
 |---|---|
@@ -40,6 +40,6 @@ A single's row is bought at ordering, and its result may come heights later. So 
 
 ## Tests
 
-Those that call `awaitsFormat3` show a bug under format 2, and its absence under format 3.
+Those that call `format3Mends` show a bug under format 2, and its absence under format 3.
 `TestNodeLegsOfFormat2KeepTheirResults` orders nearly 9,000 random transactions of node legs, and compares the roots with those that 5083a1bd computes.
-With the tag, `TestAChainOfTheFirstCharteredReleaseGoesOn` passes the motion on a chain of 5083a1bd, and has a new archive replay all of it.
+`TestAChainOfTheFirstCharteredReleaseGoesOn` passes the motion on a chain of 5083a1bd, and has a new archive replay all of it.

@@ -53,9 +53,7 @@ test("the price before signing is the charge of the receipt, and what the accoun
   assert.equal(before - (await credit()), price, "a first reference buys a row");
 });
 
-test("a receipt shows the row that it bought, and the reference that it used", async (t) => {
-  await client.price({ key: alice, legs: [pay(alice.address)] }, patient);
-  if (client.charter.format < 3) return t.skip("it needs charter format 3");
+test("a receipt shows the row that it bought, and the reference that it used", async () => {
   const [newcomer, poor] = [newKey(), newKey()];
   await client.submit({ key: alice, legs: [pay(newcomer.address, 10n)] });
   for (const [key, call, usedReference] of [[newcomer, pay(alice.address, 1n), false], [poor, leg("", "give", alice.address, 1n), true]] as const) {

@@ -6,7 +6,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/unreleased"
 	"tidewater.example/megablock/internal/rules/order"
 )
 
@@ -27,14 +26,13 @@ func (g *governed) addition(name string, consensus, node, operator byte) format.
 }
 
 func TestAnOperatorCannotNameKeysThatItDoesNotHold(t *testing.T) {
-	awaitsFormat3(t, "rotate takes keys without a proof of possession", func() *governed { return named(t, 1, 1) }, func(g *governed) bool {
+	format3Mends(t, "rotate takes keys without a proof of possession", func() *governed { return named(t, 1, 1) }, func(g *governed) bool {
 		g.time = order.RotationPause.Milliseconds()
 		return g.order(g.sign(operatorKey(0), leg("rotate", "v0", account(1), account(2))))[0] == ""
 	})
 }
 
 func TestAProofOfKeysHoldsForOneCallOnly(t *testing.T) {
-	unreleased.AllowFormat3(t)
 	g, nobody := named(t, 1, 1), format.Address{}
 	g.enact(leg("set", "format", 3))
 	rotate, add := leg("rotate", "v0", account(1), account(2)), leg("add", "new", account(1), account(2), account(3), "host:1", "")
@@ -66,14 +64,13 @@ func TestAProofOfKeysHoldsForOneCallOnly(t *testing.T) {
 }
 
 func TestAMistypedCouncilEndsNoGovernance(t *testing.T) {
-	awaitsFormat3(t, "an address that nobody holds can become the council", func() *governed { return adopted(t, 1) }, func(g *governed) bool {
+	format3Mends(t, "an address that nobody holds can become the council", func() *governed { return adopted(t, 1) }, func(g *governed) bool {
 		g.enact(leg("set", "council", account(1)))
 		return g.order(g.vote(0, leg("set", "row_price", 1)))[0] != ""
 	})
 }
 
 func TestANomineeGovernsOnceItHasAccepted(t *testing.T) {
-	unreleased.AllowFormat3(t)
 	g, accept, grant := adopted(t, 1), leg("accept"), leg("grant", account(9), 0, 1, 16)
 	g.want(format.CodeBadCall, g.sign(keyOf(1), accept))
 	g.enact(leg("set", "format", 3))

@@ -10,40 +10,31 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
-	"tidewater.example/megablock/internal/base/unreleased"
 	"tidewater.example/megablock/internal/rules/bundle"
 	"tidewater.example/megablock/internal/rules/order"
 )
 
-func TestNoRealNetworkReachesFormat3(t *testing.T) {
-	if unreleased.Format3() {
-		t.Skip("this build has the tag format3")
-	}
+func TestAnOldGenesisGetsFormat3OnlyByAMotion(t *testing.T) {
 	g := adopted(t, 1)
-	_, unknown := order.Preview(g.genesis, g.Charter(), []format.Leg{leg("set", "nothing", 3)})
-	if _, got := order.Preview(g.genesis, g.Charter(), []format.Leg{leg("set", "format", 3)}); got != unknown || got.Status != format.Rejected {
-		t.Errorf("the motion is %v, want %v", got, unknown)
+	if first := g.Charter(); first.Format != 2 {
+		t.Errorf("its first charter has format %d", first.Format)
 	}
-	c := g.Charter().Clone()
-	c.Format = genesis.Format3
+	g.enact(leg("set", "format", 3))
+	g.want(format.CodeUnsupported, g.vote(0, leg("set", "format", 2)))
+	g.want(format.CodeUnsupported, g.vote(0, leg("set", "format", 4)))
+	c := must.Get(genesis.ParseCharter(g.Charter().Encode()))
+	c.Format++
 	if _, err := genesis.ParseCharter(c.Encode()); err == nil {
-		t.Error("this release would follow a later one's format 3")
-	}
-	unreleased.AllowFormat3(t)
-	must.Get(genesis.ParseCharter(c.Encode()))
-	if first := adopted(t, 1).Charter(); first.Format != 2 {
-		t.Errorf("a first charter has format %d", first.Format)
+		t.Error("this release would follow a later one's format")
 	}
 }
 
-// awaitsFormat3 stages a bug twice: as a known one under the format that real networks have, and as a mended one under format 3.
-func awaitsFormat3(t *testing.T, what string, found func() *governed, shows func(*governed) bool) {
-	if bug := knownbug.Expect(t, what); shows(found()) {
-		bug.Errorf("it shows under format 2")
+// format3Mends stages a bug twice. It must still show under format 2, since old chains must replay.
+func format3Mends(t *testing.T, what string, found func() *governed, shows func(*governed) bool) {
+	if !shows(found()) {
+		t.Errorf("under format 2 it no longer holds that %s", what)
 	}
-	unreleased.AllowFormat3(t)
 	g := found()
 	if g.enact(leg("set", "format", 3)); shows(g) {
 		t.Errorf("under format 3 %s", what)
@@ -51,7 +42,7 @@ func awaitsFormat3(t *testing.T, what string, found func() *governed, shows func
 }
 
 func TestTwoRotationsCannotChangeOnlyTheNodeKey(t *testing.T) {
-	awaitsFormat3(t, "a node key can change alone", func() *governed { return named(t, 1, 1) }, func(g *governed) bool {
+	format3Mends(t, "a node key can change alone", func() *governed { return named(t, 1, 1) }, func(g *governed) bool {
 		g.time = order.RotationPause.Milliseconds()
 		old := g.Charter().Roster[0]
 		g.order(g.sign(operatorKey(0), g.rotation("v0", 1, 2), g.rotation("v0", 50, 3)))
@@ -64,7 +55,7 @@ func TestTwoRotationsCannotChangeOnlyTheNodeKey(t *testing.T) {
 }
 
 func TestAKeyCannotUseUpItsAccountsReferences(t *testing.T) {
-	awaitsFormat3(t, "a key can use up its account's references", func() *governed { return adopted(t, 1) }, func(g *governed) bool {
+	format3Mends(t, "a key can use up its account's references", func() *governed { return adopted(t, 1) }, func(g *governed) bool {
 		for _, first := range []uint64{0, 1} {
 			for below := first; below <= 2*format.DefaultRanges; below += 2 {
 				g.order(g.referring(1, 1<<63-below, legA), g.referring(1, math.MaxUint64-below, legA))
@@ -84,7 +75,7 @@ func TestANodeKeysFreeLegsKeepNobodyFromChangingKeys(t *testing.T) {
 	found := func() *governed {
 		return priced(t, &genesis.Prices{Byte: 1, Leg: 100, FounderRows: 1, FounderRate: 1000, FounderCredit: 1e6}, account(1))
 	}
-	awaitsFormat3(t, "a node key's free legs use up everybody's ration", found, func(g *governed) bool {
+	format3Mends(t, "a node key's free legs use up everybody's ration", found, func(g *governed) bool {
 		var cut []*format.Tx
 		for range order.MaxRowLegs {
 			cut = append(cut, g.sign(nodeKey(0), leg("give", format.AddressOf(nodeKey(0)), 0)))
@@ -94,7 +85,6 @@ func TestANodeKeysFreeLegsKeepNobodyFromChangingKeys(t *testing.T) {
 }
 
 func TestFormat3BoundsTheDepthOfAConfig(t *testing.T) {
-	unreleased.AllowFormat3(t)
 	g := adopted(t, 1)
 	install := func(name string, depth int) format.Leg {
 		return leg("install", name, 1, "bundles", strings.Repeat("[", depth)+strings.Repeat("]", depth))
@@ -108,12 +98,6 @@ func TestFormat3BoundsTheDepthOfAConfig(t *testing.T) {
 }
 
 func TestAThiefOfTheNodeKeyCannotNameTheOperator(t *testing.T) {
-	bug, old := knownbug.Expect(t, "a thief of the node key can name the operator"), newGoverned(t, 3, 1, 1)
-	old.order(old.sign(nodeKey(0), order.AdoptLeg(account(66), nil)), old.adoption(1), old.adoption(2))
-	if old.book.Newest().Operators[0].Key == account(66) {
-		bug.Errorf("it shows under format 2")
-	}
-	unreleased.AllowFormat3(t)
 	g, thief := newGoverned(t, 3, 1, 1), account(66)
 	g.genesis.Format, g.genesis.Validators[0].Operator, g.genesis.Validators[1].Operator = genesis.Format3, account(1), account(2)
 	g.chain = chain{State: order.New(g.genesis), book: genesis.NewBook(g.genesis)}
@@ -134,7 +118,7 @@ func TestANewNodeKeyCanPayForDueWork(t *testing.T) {
 		g.skip(genesis.FirstNotice - 1)
 		return g
 	}
-	awaitsFormat3(t, "a new node key has no quota", found, func(g *governed) bool {
+	format3Mends(t, "a new node key has no quota", found, func(g *governed) bool {
 		g.enact(g.rotation("v0", 1, 2), g.addition("v1", 3, 4, 5))
 		rate := func(key format.Address) uint64 { return cmp.Or(g.Row(key), new(format.Row)).Rate }
 		return rate(account(2)) != 1000 || rate(account(4)) != 1000 || rate(format.AddressOf(nodeKey(0))) != 0
@@ -145,7 +129,7 @@ func TestOneSenderCannotUseUpAnIssuersHoldings(t *testing.T) {
 	found := func() *governed {
 		return priced(t, &genesis.Prices{Growth: 1, FounderRows: 1, FounderCredit: 1e9}, format.AddressOf(key))
 	}
-	awaitsFormat3(t, "one sender can keep an application's further assets out of all others", found, func(g *governed) bool {
+	format3Mends(t, "one sender can keep an application's further assets out of all others", found, func(g *governed) bool {
 		g.enact(leg("application", "a", "rules", 1))
 		var assets []string
 		for i := range bundle.MaxBoughtHoldings {

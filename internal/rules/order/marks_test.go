@@ -8,7 +8,6 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
-	"tidewater.example/megablock/internal/base/unreleased"
 	"tidewater.example/megablock/internal/rules/order"
 )
 
@@ -19,7 +18,7 @@ func (g *governed) receipt(tx *format.Tx) format.Receipt {
 }
 
 func TestAReceiptShowsWhetherItUsedItsReference(t *testing.T) {
-	awaitsFormat3(t, "some rejections are missing from their reference's history", func() *governed { return adopted(t, 1) }, func(g *governed) bool {
+	format3Mends(t, "some rejections are missing from their reference's history", func() *governed { return adopted(t, 1) }, func(g *governed) bool {
 		decides := func() bool {
 			tx := g.referring(1, 7, leg("give", account(1), 5))
 			return tx.Concerns(format.Subject{Account: account(1), Reference: 7}, g.receipt(tx))
@@ -30,7 +29,7 @@ func TestAReceiptShowsWhetherItUsedItsReference(t *testing.T) {
 }
 
 func TestAReceiptShowsWhatItsRowCost(t *testing.T) {
-	awaitsFormat3(t, "no receipt shows that a row was bought", func() *governed { return priced(t, &genesis.Prices{Row: 9}) }, func(g *governed) bool {
+	format3Mends(t, "no receipt shows that a row was bought", func() *governed { return priced(t, &genesis.Prices{Row: 9}) }, func(g *governed) bool {
 		var charges []uint64
 		for _, next := range []func() *format.Tx{
 			func() *format.Tx { return g.referring(1, 1, leg("nothing")) },
@@ -45,7 +44,6 @@ func TestAReceiptShowsWhatItsRowCost(t *testing.T) {
 }
 
 func TestTheChargeForARowOutlastsAWaitAndARestart(t *testing.T) {
-	unreleased.AllowFormat3(t)
 	g := priced(t, &genesis.Prices{Row: 9})
 	g.enact(leg("set", "format", 3))
 	single := g.referring(1, 1, legA)

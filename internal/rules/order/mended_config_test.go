@@ -4,11 +4,10 @@ import (
 	"testing"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/unreleased"
 )
 
 func TestTheCouncilCanCorrectTheConfigOfAnApplicationThatHasNeverRun(t *testing.T) {
-	awaitsFormat3(t, "an application's config cannot be corrected", func() *governed { return adopted(t, 1) }, func(g *governed) bool {
+	format3Mends(t, "an application's config cannot be corrected", func() *governed { return adopted(t, 1) }, func(g *governed) bool {
 		g.enact(leg("application", "a", "state", "suspended"))
 		g.order(g.vote(0, leg("application", "a", "config", `{"right": 1}`)))
 		own, _ := g.book.GenesisOf(0)
@@ -20,7 +19,6 @@ func TestTheCouncilCanCorrectTheConfigOfAnApplicationThatHasNeverRun(t *testing.
 }
 
 func TestNoRootCanComeOfAConfigThatIsReplaced(t *testing.T) {
-	unreleased.AllowFormat3(t)
 	g, correction := adopted(t, 1), leg("application", "a", "config", "{}")
 	g.enact(leg("set", "format", 3))
 	g.want(format.CodeUnsupported, g.vote(0, leg("application", "a", "state", "suspended"), correction))
