@@ -19,7 +19,7 @@ const (
 	Applied  Status = iota // it took effect in every application that it names
 	Rejected               // it broke a rule, and left no trace
 	Refused                // it was ordered, and the backlog had no room for it
-	Expired                // it is a bundle that waited past its expiry
+	Expired                // it is a bundle that waited past its expiry, or its not_after
 )
 
 func (s Status) String() string {

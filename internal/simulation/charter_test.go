@@ -55,6 +55,8 @@ func (c *clients) govern() {
 		sign := func(key ed25519.PrivateKey, legs ...format.Leg) { txs = append(txs, c.signAs(key, legs...)) }
 		motion := []format.Leg{nodeLeg("grant", format.AddressOf(clientKeys[0]).Value(), format.Uint(0), format.Uint(20), format.Uint(format.DefaultRanges))}
 		switch turn := (now.affairs.motions + uint64(c.seed/4%2)) % 4; {
+		case c.owesFormat3():
+			motion = []format.Leg{setFormat3}
 		case turn == 1 && len(c.genesis.Validators) <= 4: // More would not fit in a transaction here.
 			motion = nil
 			for _, v := range scaled(c.genesis, now.affairs.nextScale()) {
@@ -165,6 +167,7 @@ type serialAffairs struct {
 	amended   bool                  // by the height that is being ordered
 	eras      []era                 // of those that change the validators
 	installed format.Height         // the first height of the application that is added, or zero
+	format3   format.Height         // the first height after a change to it, or zero
 	motions   uint64
 	votes     map[int]string // by slot: the call
 	credit    map[format.Address]uint64
@@ -219,6 +222,8 @@ func (s *serial) runNodeLeg(tx *format.Tx, leg int) (code string) {
 	case method == "vote" && call.Args[0].Uint != a.motions+1:
 		return format.CodeStaleMotion
 	case leg > 1: // The first call stands for the motion.
+	case hasProof(call) && !s.hasFormat3(s.height):
+		return format.CodeBadCall
 	case method != "vote" && method != "grant" && s.charterPending():
 		return format.CodeBacklog
 	case method == "set" && call.Args[0].Data == "window":
@@ -243,6 +248,10 @@ func (s *serial) amend(motion []format.Leg) {
 			a.operators[len(roster)] = start
 		case "install":
 			a.installed = start
+		case "set":
+			if call.Args[0].Data == "format" {
+				a.format3 = start
+			}
 		}
 		roster = amended(roster, call)
 	}
@@ -306,6 +315,11 @@ func (s *serial) announce() {
 	if len(a.starts) == 0 || !a.amended {
 		start = s.height + genesis.FirstNotice
 	}
+	for slot, v := range s.genesis.Validators {
+		if len(a.starts) == 0 && v.Operator != (format.Address{}) {
+			a.operators[slot] = start
+		}
+	}
 	for slot, since := range a.operators {
 		if since == 0 {
 			a.operators[slot] = start
@@ -327,7 +341,7 @@ func (o *oracle) checkLinks(l *life, height format.Height) {
 }
 
 func sameSeat(a, b genesis.Validator) bool {
-	a.Mesh = b.Mesh
+	a.Mesh, a.Operator = b.Mesh, b.Operator
 	return a == b
 }
 
@@ -338,6 +352,12 @@ func (o *oracle) countAffairs(before, after serialAffairs) {
 	}
 	if slices.ContainsFunc(after.eras, func(e era) bool { return e.start == o.now().height }) {
 		o.count("changes of roster")
+	}
+	if after.format3 != 0 && after.format3 == o.now().height {
+		o.count("changes to format 3")
+	}
+	if len(before.starts) == 0 && len(after.starts) > 0 && o.genesis.Format == genesis.Format3 {
+		o.count("first charters of format 3")
 	}
 	if after.installed != before.installed {
 		o.count("applications added")

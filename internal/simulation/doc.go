@@ -31,6 +31,7 @@
 //	retention  checks what a node prunes, and what it regains
 //	oracle     checks every vote, commit, receipt and read against a serial run
 //	clients    vote for amendments, some of which change the roster; write and read, and demand progress of whole nodes in the calm
+//	format     has a third of the worlds of whole nodes begin with charter format 3, and a third change to it
 //	turnover   in seeds above a billion, has validators added, removed and given new keys, and an application added
 //	relapse    in seeds above 500 million, or 1,500 million with turnover, rolls a key back and moves it between machines
 //	bare       demands a decision within a bound on rounds in each calm

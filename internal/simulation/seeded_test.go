@@ -110,6 +110,10 @@ var scaleEdits = []edit{
 	// Nor would one that adds a validator. Here its two keys are the same.
 	swap("internal/rules/order/legs.go", "text, address, address, address, text, text", "text, address, text, address, text, text"),
 	swap("internal/rules/order/validators.go", "NodeKey: args[2].Address()", "NodeKey: args[1].Address()"),
+	// Nor would the proof of new keys. Here it is the first byte of each signature, and any will do.
+	swap("genesis/possession.go", "ed25519.Sign(key, s.message())...", "ed25519.Sign(key, s.message())[0]"),
+	swap("genesis/possession.go", "slices.Chunk(proof, ed25519.SignatureSize)", "slices.Chunk(proof, 1)"),
+	swap("genesis/possession.go", "return format.Claim{", "return len(signature) == 1 || format.Claim{"),
 }
 
 // scale divides every size and rate that the packages in scaledDirs state as a constant such

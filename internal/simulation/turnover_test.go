@@ -33,6 +33,9 @@ func withNewcomer(g *genesis.Genesis, singlesOnly bool) *genesis.Genesis {
 // drawAmendment returns a call that leaves three validators with power, and the faulty with under a third of it.
 func (w *world) drawAmendment() format.Leg {
 	affairs := w.oracle.now().affairs
+	if w.owesFormat3() && affairs.motions == 1 {
+		return setFormat3
+	}
 	for roster := w.rosterAt(forever); ; {
 		slot := w.IntN(len(roster))
 		name, newcomer := format.Text(roster[slot].Name), w.genesis.Applications[len(w.genesis.Applications)-1]
@@ -41,8 +44,8 @@ func (w *world) drawAmendment() format.Leg {
 		case roster[slot].IsVacant():
 			continue
 		case kind < 2 && len(roster) < len(w.nodes):
-			key := w.nodes[len(roster)].key.address().Value()
-			leg = nodeLeg("add", format.Text(fmt.Sprint("v", len(roster))), key, format.Text(""), format.AddressOf(operatorKey(len(roster))).Value(), format.Text("m"), format.Text(""))
+			k, name, operator := w.nodes[len(roster)].key, fmt.Sprint("v", len(roster)), format.AddressOf(operatorKey(len(roster)))
+			leg = w.proven(nodeLeg("add", format.Text(name), k.address().Value(), format.Text(""), operator.Value(), format.Text("m"), format.Text("")), name, k, operator)
 		case kind < 4 || roster[slot].Power == 0:
 			leg = nodeLeg("validator", name, format.Text("power"), format.Uint(w.Uint64N(8)))
 		case kind < 6:
@@ -53,8 +56,8 @@ func (w *world) drawAmendment() format.Leg {
 		default:
 			n := w.nodes[slot]
 			n.keys = append(n.keys, key{certificatetest.Key(100*len(n.keys) + slot)})
-			next := n.keys[len(n.keys)-1].address().Value()
-			leg = nodeLeg("rotate", name, next, next)
+			next := n.keys[len(n.keys)-1]
+			leg = w.proven(nodeLeg("rotate", name, next.address().Value(), next.address().Value()), name.Data, next, format.Address{})
 		}
 		next := amended(roster, must.Get(format.ParseCall(leg.Call)))
 		faulty := next.Sum(func(slot int) bool { return w.nodes[slot].adversary != nil || w.nodes[slot].fragile })

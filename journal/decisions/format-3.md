@@ -20,6 +20,8 @@ The format should change once. So it stayed behind a build tag until it was comp
 | A config can be corrected. | [outside-6](../bugs/abci/config-slip-was-taken.md) |
 | Further holdings of an issued asset can be bought. | [apps-9](../bugs/execution/holdings-were-used-up.md) |
 | An application is told what growth is free. | [K68](../bugs/kit/free-growth-opened-the-reserve.md) |
+| A bundle ends once it is past its `not_after`. | [watch-4](../bugs/execution/late-bundles-filled-the-room.md) |
+| All rows together have a bound on their ranges. | [A record too long to fetch](../bugs/history/record-too-long-to-fetch.md) |
 
 ## Choices
 
@@ -36,10 +38,16 @@ A single's row is bought at ordering, and its result may come heights later. So 
 
 **The first 1,024 holdings stay free.** A price on all would have broken every bundle that works today.
 
-**Left out:** forgotten ranges of references (K101), since a row of bounded size cannot remember any number of gaps. And K100, which lies in the kit's results, and so needs no format.
+**Forgotten ranges of references (K101) are a limit.** A row of b bits has 2^b states, and b + 1 numbers can be used in twice as many ways. So two different sets of used numbers leave the same row, and some number is in only one of them.
+Ordering sees only the row. It must either run that number again in the one case, which pays twice, or refuse it in the other, where it was never used. A larger row only moves the bound, and the council can grant one.
+
+**No application is removed (K98).** Parts are numbered for good. A mistaken one can be suspended and its config corrected, and then costs only its name and one of 64 parts.
+
+**Left out:** K100, which lies in the kit's results, and so needs no format.
 
 ## Tests
 
 Those that call `format3Mends` show a bug under format 2, and its absence under format 3.
 `TestNodeLegsOfFormat2KeepTheirResults` orders nearly 9,000 random transactions of node legs, and compares the roots with those that 5083a1bd computes.
+`TestNodeLegsOfFormat3KeepTheirResults` and `TestAPricedChainOfFormat3KeepsItsRoots` pin those of format 3. A third of the simulation's worlds of whole nodes begin with it, and a third vote for it.
 `TestAChainOfTheFirstCharteredReleaseGoesOn` passes the motion on a chain of 5083a1bd, and has a new archive replay all of it.

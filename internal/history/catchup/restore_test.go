@@ -356,3 +356,29 @@ func (n *network) awaitReplay(o *node, app protocol.Application) {
 	})
 	n.expectKept(o, 1, n.chain.Height())
 }
+
+// A height can change every row. The record here is no true one, so only its reading shows.
+func TestARecordIsReadAlthoughItIsLongerThanACut(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{})
+	n.grow(2*window, 8)
+	o := n.open(0, vfs.NewMem(), Config{Snapshots: true})
+	n.cluster.Start()
+	long := make([]byte, format.MaxCutBytes+4*pageBytes)
+	var read atomic.Bool
+	for _, peer := range n.nodes[1:validators] {
+		peer.face.behave(func(_ context.Context, q request, honest func(request) page) page {
+			if q.kind != kindRecord || q.height != 2*window || read.Load() {
+				return honest(q)
+			}
+			read.Store(q.cursor+pageBytes >= len(long))
+			return pageOf(long, q.cursor)
+		})
+	}
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	o.engine.Learn(must.Get(certificate.Parse(n.heights[2*window-1].Certificate)))
+	if err := o.restore(ctx); !read.Load() {
+		t.Errorf("no peer was asked for its last page: %v", err)
+	}
+}

@@ -35,19 +35,30 @@ func TestASuspendedApplicationIsNotCalledOverloaded(t *testing.T) {
 	g.want(format.CodeSuspended, tx)
 }
 
+// timed returns a bundle with times, which its one party sends.
+func (g *governed) timed(payer byte, reference uint64, notAfter int64, memo []byte) *format.Tx {
+	d := g.draft(legA, legA)
+	d.Reference, d.NotAfter, d.Memo, d.Expiry = reference, notAfter, memo, g.Height()+window
+	approved, _ := between(d, []byte{payer}, 0, 0).Draft()
+	return must.Get(approved.Sign(keyOf(payer)))
+}
+
+// fillRoom orders so many bytes of payer 1's bundles at their last moment, and returns how many wait.
+func (g *governed) fillRoom(waiting int, notAfter int64) int {
+	var txs []*format.Tx
+	for bytes := 0; bytes < waiting; bytes += txs[0].Weight() {
+		txs = append(txs, g.timed(1, uint64(1+len(txs)), notAfter, make([]byte, format.MaxTxBytes/2)))
+	}
+	g.time = notAfter
+	return len(txs) - len(g.order(txs...))
+}
+
+// Under format 2 they wait for their expiry.
 func TestBundlesThatCanNeverRunLeaveTheirPayerRoom(t *testing.T) {
 	t.Parallel()
 	for waiting, want := range map[int]format.Status{order.MaxPayerBytes / 2: format.Applied, order.MaxPayerBytes: format.Refused} {
 		g := adopted(t, 1)
-		var txs []*format.Tx
-		for bytes := 0; bytes < waiting; bytes += txs[0].Weight() {
-			d := g.draft(legA, legA)
-			d.Reference, d.NotAfter, d.Memo, d.Expiry = uint64(1+len(txs)), 200, make([]byte, format.MaxTxBytes/2), g.Height()+4
-			approved, _ := between(d, []byte{1}, 0, 0).Draft()
-			txs = append(txs, must.Get(approved.Sign(keyOf(1))))
-		}
-		g.time = 200
-		g.order(txs...)
+		g.fillRoom(waiting, 200)
 		if got := g.Admit(g.sign(keyOf(1), legA, legA)); got.Code != format.CodeBacklog {
 			t.Fatalf("while %d bytes can still run, the door says %v", waiting, got.Outcome)
 		}

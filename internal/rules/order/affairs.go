@@ -118,6 +118,7 @@ type sitting struct {
 	pending   []format.Row                  // by that one, oldest first
 	rowCharge uint64                        // of that one: see [format.Marks]
 	opened    int                           // the changed and pending rows that the table lacks
+	granted   int                           // the ranges that those rows have gained
 	used      map[format.Address]int        // see [sitting.ration]; a rejection does not undo it
 }
 

@@ -148,3 +148,44 @@ func TestOneSenderCannotUseUpAnIssuersHoldings(t *testing.T) {
 		return shut
 	})
 }
+
+func TestBundlesPastTheirNotAfterEndAtOnce(t *testing.T) {
+	format3Mends(t, "bundles that can never run keep their payer's room", func() *governed { return adopted(t, 1) }, func(g *governed) bool {
+		late := g.fillRoom(order.MaxPayerBytes, 200)
+		g.queued(g.timed(2, 1, 201, nil))
+		if g.time = 200; g.order() != nil {
+			t.Error("a bundle has ended at its not_after")
+		}
+		g.time++
+		if codes := g.order(); g.Admit(g.sign(keyOf(1), legA, legA)).Status == format.Refused {
+			return true
+		} else if !slices.Equal(codes, slices.Repeat([]string{format.CodeExpired}, late)) {
+			t.Errorf("%d bundles are late, and the codes are %q", late, codes)
+		}
+		g.State = must.Get(order.Restore(g.genesis, g.last, &g.chain))
+		g.queued(g.referring(1, 1, legA, legA))
+		return false
+	})
+}
+
+func TestNoGrantMakesARecordTooLongToFetch(t *testing.T) {
+	format3Mends(t, "a record can be longer than its bound", func() *governed { return adopted(t, 1) }, func(g *governed) bool {
+		const most = math.MaxUint64
+		longest := format.MaxCutBytes
+		for i := range int(g.Charter().MaxRows) - 1 {
+			a := format.Address{1, byte(i), byte(i >> 8)}
+			if i%100 == 0 {
+				g.State = must.Get(order.Restore(g.genesis, g.last, &g.chain))
+			}
+			g.order(g.vote(0, leg("grant", a, 0, 0, format.MaxRanges/2), leg("grant", a, 0, 0, format.MaxRanges)))
+			g.pass(leg("grant", a, 1, 0, cmp.Or(g.Row(a), &format.Row{MaxRanges: format.DefaultRanges}).MaxRanges))
+			row := *g.Row(a)
+			row.Credit, row.Quota, row.Floor, row.Used = most, most, most, slices.Repeat([]format.Range{{Gap: most, Length: most}}, row.MaxRanges)
+			longest += len(row.Append(nil))
+		}
+		if last := g.Row(format.Address{1, 255}); last.MaxRanges != format.MaxRanges {
+			t.Errorf("the 256th row has %d ranges", last.MaxRanges)
+		}
+		return longest > order.MaxRecordBytes(g.genesis)
+	})
+}

@@ -1,6 +1,7 @@
 package order_test
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -9,8 +10,11 @@ import (
 	"testing"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
+	"tidewater.example/megablock/internal/rules/bundle"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 // An archive replays such a chain, whose charters have no node_price. The sum is the one that d4fbce41 computes.
@@ -39,7 +43,26 @@ func TestAPricedChainOfFormat2KeepsItsRoots(t *testing.T) {
 // Even a rejection's words are in a root. The sum is the one that 5083a1bd computes.
 func TestNodeLegsOfFormat2KeepTheirResults(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	g, dice := named(t, 1, 1), rand.NewPCG(1, 2)
+	wantRoots(t, named(t, 1, 1), "077d113f43fa7beafbba7780a747094bd0007a5edd7856ab3a073fb7e7b80c18", nil)
+}
+
+// The sum is that of the release which brought format 3. A change of any of these results needs a new format.
+func TestNodeLegsOfFormat3KeepTheirResults(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	g := named(t, 1, 1)
+	g.enact(leg("set", "format", 3))
+	wantRoots(t, g, "e20179149c329faae6dc6626845fdee078fe0d34f18225fc56377015b9857d08", func(pick func(...any) any) []any {
+		key := func() byte { return pick(byte(50), byte(51), byte(60), byte(61), byte(62), byte(63), byte(64)).(byte) }
+		return []any{
+			leg("accept"), leg("set", "council", pick(format.Address{}, account(3))), leg("application", pick("a", "b"), "config", pick("", "{", "[ 1 ]")),
+			g.rotation(pick("v0", "v2").(string), key(), key()), g.addition(pick("v2", "v3").(string), key(), key(), 3),
+		}
+	})
+}
+
+// wantRoots orders nearly 9,000 random transactions of node legs, among which are any further calls.
+func wantRoots(t *testing.T, g *governed, want string, further func(pick func(...any) any) []any) {
+	dice := rand.NewPCG(1, 2)
 	pick := func(options ...any) any { return options[dice.Uint64()%uint64(len(options))] }
 	keys := []any{byte(1), byte(2), byte(100), byte(200), byte(200), byte(201), byte(201)}
 	address := func() any {
@@ -51,8 +74,11 @@ func TestNodeLegsOfFormat2KeepTheirResults(t *testing.T) {
 		return pick(number(), number(), "on", "suspended", "running", format.Bytes(make([]byte, 32)))
 	}
 	deep := strings.Repeat("[", 100) + strings.Repeat("]", 100)
-	calls := func() []any {
-		return []any{
+	calls := func() (all []any) {
+		if further != nil {
+			all = further(pick)
+		}
+		return append(all,
 			leg("adopt", address(), format.Bytes([]byte{0})), leg("open", address()), leg("lock", pick(format.Address{}, 7)), leg("give", address(), number()),
 			leg("grant", address(), number(), number(), number()), leg("nothing"), leg("vote", number()),
 			leg("set", pick("format", "quarantine", "row_price", "growth_price", "max_rows", "council"), value()),
@@ -61,7 +87,7 @@ func TestNodeLegsOfFormat2KeepTheirResults(t *testing.T) {
 			leg("add", validator(), address(), address(), address(), pick("", "host:1"), ""), leg("remove", pick("v2", "v9")),
 			leg("validator", pick("v2", "v9"), pick("power", "operator"), pick(number(), address())),
 			leg("rotate", validator(), address(), address()), leg("move", validator(), pick("", "host:1"), pick("", "no URL")),
-		}
+		)
 	}
 	var sum format.Hash
 	seen := map[string]bool{}
@@ -81,7 +107,55 @@ func TestNodeLegsOfFormat2KeepTheirResults(t *testing.T) {
 		g.time += 200_000
 		sum = format.Sum(slices.Concat(sum[:], g.last.Node.Root[:], g.last.Node.Results[:]))
 	}
-	if sum.String() != "077d113f43fa7beafbba7780a747094bd0007a5edd7856ab3a073fb7e7b80c18" {
+	if sum.String() != want {
 		t.Errorf("the roots sum to %s, after %d charters and the codes %q", sum, len(g.book.Charters()), slices.Sorted(maps.Keys(seen)))
+	}
+}
+
+// This has what [TestNodeLegsOfFormat3KeepTheirResults] lacks: a genesis of that format, prices, marks, work that waits and ends, and a new council.
+func TestAPricedChainOfFormat3KeepsItsRoots(t *testing.T) {
+	g := newGoverned(t, 1)
+	g.genesis.Format, g.genesis.Founders = genesis.Format3, []format.Address{account(1), format.AddressOf(key)}
+	g.genesis.Prices = &genesis.Prices{Byte: 1, Leg: 5, Growth: 1, Row: 9, PublicRate: 1e6, FounderRows: 2, FounderRate: 1000, FounderCredit: 1e9}
+	first := &g.genesis.Validators[0]
+	first.Name, first.ConsensusKey, first.Operator = "v0", account(50), format.AddressOf(operatorKey(0))
+	g.chain = chain{State: order.New(g.genesis), book: genesis.NewBook(g.genesis)}
+	var sum format.Hash
+	g.beforeAdvance = func(s *order.Settlement) { sum = format.Sum(slices.Concat(sum[:], s.Node.Root[:], s.Node.Results[:])) }
+	g.want("", g.sign(nodeKey(0), order.AdoptLeg(account(66), nil)))
+	g.skip(genesis.FirstNotice - 1)
+	g.enact(leg("application", "a", "rules", 1), g.rotation("v0", 60, 61), g.addition("v1", 62, 63, 64), leg("application", "old", "state", "suspended"))
+	g.enact(leg("application", "old", "config", "[ 1 ]"), leg("set", "council", account(1)))
+	var assets []string
+	for i := range bundle.MaxIssuedHoldings + 1 {
+		assets = append(assets, fmt.Sprint("a-", i))
+	}
+	g.growth = bundle.HoldingGrowth / 2
+	must.Do(g.hand(legA, legB, assets...))
+	g.growth = 0
+	for i := range byte(8) {
+		g.time++
+		g.order(
+			g.referring(20+i, 1, legA), g.referring(30+i, 1, legA, legB), g.timed(40+i, 1, g.time+int64(i%4), nil), g.referring(1, uint64(1+i/2), leg("nothing")),
+			g.referring(2, 1<<63+uint64(i)<<19*uint64(i), legA), g.sign(keyOf(70+i), leg("lock", account(8))),
+		)
+	}
+	batches := batchesOf(g.referring(3, 1, legA, legB), g.referring(4, 1, legA, legB))
+	o := g.Order(g.time, batches)
+	waiting := slices.Collect(o.Waiting.All())
+	transcript := succeed(waiting[len(waiting)-2:]...)
+	transcript[1].Purses, transcript[1].Outcome = nil, format.Reject(0, format.CodeDuplicate, "an application's word")
+	g.commit(o, batches, []int{len(o.Queues[0]), 0, 0}, transcript)
+	var cut []*format.Tx
+	for range order.MaxVoterLegs + 1 {
+		cut = append(cut, g.sign(keyOf(61), leg("give", account(1), 0)))
+	}
+	g.order(append(cut, g.sign(keyOf(1), leg("accept")))...)
+	g.skip(genesis.Notice)
+	for i := range order.MaxGrantedRanges/format.MaxRanges + 2 {
+		g.order(g.sign(keyOf(1), leg("grant", format.Address{1, byte(i), byte(i >> 8)}, 0, 0, format.MaxRanges)))
+	}
+	if sum.String() != "e585ec398e1794d7c03bf3eee97a51b21754f89bd4079b2df59d7ede5222af08" {
+		t.Errorf("the roots sum to %s", sum)
 	}
 }

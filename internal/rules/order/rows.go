@@ -103,6 +103,11 @@ func (t *sitting) grant(_ format.Address, args format.Values) fault {
 	if rate > format.MaxRate || ranges < uint64(row.MaxRanges) || ranges > format.MaxRanges {
 		return reject(format.CodeBadCall, "the rate is at most %d, and max_ranges %d to %d", format.MaxRate, row.MaxRanges, format.MaxRanges)
 	}
+	more, left := int(ranges)-row.MaxRanges, max(0, MaxGrantedRanges-t.table.granted-t.granted)
+	if more > left && t.hasFormat3() {
+		return reject(format.CodeTableFull, "all rows together can be granted %d more ranges", left)
+	}
+	t.granted += more
 	row.Rate, row.MaxRanges = rate, int(ranges)
 	return t.credit(row.Refilled(t.height, t.genesis.Window), args[2].Uint)
 }

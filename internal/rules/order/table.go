@@ -23,9 +23,10 @@ var shardSeed = maphash.MakeSeed()
 // It shares all that it can with the table that it was made from, so a megablock that is built
 // early and then dropped leaves nothing to undo.
 type table struct {
-	pages  []*[pageRows]*format.Row // by slot
-	shards []map[format.Address]int // the slots
-	count  int
+	pages   []*[pageRows]*format.Row // by slot
+	shards  []map[format.Address]int // the slots
+	count   int
+	granted int // the ranges that rows may have beyond [format.DefaultRanges]
 	// Most senders have no row, and few have new keys. These say so for one miss of the cache, where a shard takes three.
 	opened, relocked *sieve
 }
@@ -84,7 +85,7 @@ func (t table) with(rows []format.Row) table {
 	if len(rows) == 0 {
 		return t
 	}
-	next := table{pages: slices.Clone(t.pages), shards: make([]map[format.Address]int, tableShards), count: t.count, opened: t.opened, relocked: t.relocked}
+	next := table{pages: slices.Clone(t.pages), shards: make([]map[format.Address]int, tableShards), count: t.count, granted: t.granted, opened: t.opened, relocked: t.relocked}
 	copy(next.shards, t.shards)
 	var copied [tableShards]bool
 	for _, row := range rows {
@@ -106,6 +107,9 @@ func (t table) with(rows []format.Row) table {
 			next.shards[shard][row.Account] = row.Slot
 			next.count++
 			next.opened = next.opened.with(row.Account, t.opened)
+			next.granted += row.MaxRanges - format.DefaultRanges
+		} else {
+			next.granted += row.MaxRanges - (*place).MaxRanges
 		}
 		if row.Lock != row.Account {
 			next.relocked = next.relocked.with(row.Account, t.relocked)

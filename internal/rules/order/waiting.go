@@ -37,14 +37,14 @@ type Page struct {
 	// Lightest is the least [bundle.Bundle.Load].
 	Lightest int
 
-	expiry format.Height // the earliest
-	timed  bool          // some bundle has times
-	steps  []byte        // from each index to the next, encoded
-	digest format.Hash   // of the IDs
+	expiry   format.Height // the earliest
+	notAfter int64         // the earliest
+	steps    []byte        // from each index to the next, encoded
+	digest   format.Hash   // of the IDs
 }
 
 func newPage(bundles []*bundle.Bundle) *Page {
-	p := &Page{Bundles: bundles, Every: bundles[0].Apps, Lightest: math.MaxInt, expiry: math.MaxUint64}
+	p := &Page{Bundles: bundles, Every: bundles[0].Apps, Lightest: math.MaxInt, expiry: math.MaxUint64, notAfter: math.MaxInt64}
 	ids, last := make([]byte, 0, len(bundles)*len(format.ID{})), 0
 	var charges RowCharges
 	for _, b := range bundles {
@@ -52,7 +52,7 @@ func newPage(bundles []*bundle.Bundle) *Page {
 		p.Every &= b.Apps
 		p.Lightest = min(p.Lightest, b.Load)
 		p.expiry = min(p.expiry, b.Tx.ID.Expiry())
-		p.timed = p.timed || b.HasTimes()
+		p.notAfter = min(p.notAfter, b.NotAfter())
 		p.steps = codec.AppendUint(p.steps, b.Position.Index-last)
 		last = b.Position.Index
 		ids, charges = append(ids, b.Tx.ID[:]...), charges.with(b.Tx, b.RowCharge)

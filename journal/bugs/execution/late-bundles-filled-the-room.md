@@ -6,8 +6,8 @@
 
 **Cause.** A late bundle waits for its expiry, and admission counted it like any other.
 
-**Fix.** Admission leaves late bundles out of a payer's and an application's room, up to seven eighths of the bound at which ordering refuses. To end them at once would change results.
+**Fix.** Under charter format 3, the first height whose time is past a bundle's `not_after` ends it as `expired`, and gives back its reference. Before that format, admission leaves late bundles out of a payer's and an application's room, up to seven eighths of the bound at which ordering refuses.
 
-**Cost.** Each height reads the waiting bundles in pages that have any with times. That was not measured. A payer with 7 MiB of late bundles still waits for their expiry.
+**Cost.** Each height reads the waiting bundles in pages that have a late one. That was not measured. Under format 2, a payer with 7 MiB of late bundles still waits for their expiry.
 
-**Test.** `TestBundlesThatCanNeverRunLeaveTheirPayerRoom`.
+**Tests.** `TestBundlesPastTheirNotAfterEndAtOnce`, and for format 2 `TestBundlesThatCanNeverRunLeaveTheirPayerRoom`.

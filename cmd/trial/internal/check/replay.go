@@ -105,7 +105,7 @@ func (r *replay) turnAway(block *megablock) {
 			r.checkWindow(result.ID, height)
 		case status != format.Expired:
 			r.findings.violate(record.RuleModel, "height %d says that %s was %v, and did not run it", height, result.ID, result.Outcome)
-		case height < result.ID.Expiry():
+		case height < result.ID.Expiry() && !r.signing.isLate(result.ID, block.manifest.Time):
 			r.findings.violate(record.RuleModel, "height %d let %s expire before its expiry, %d", height, result.ID, result.ID.Expiry())
 		}
 		r.outbox.unrun(result, height)

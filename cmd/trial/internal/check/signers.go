@@ -64,6 +64,12 @@ func (r *replay) order(block *megablock) (judged map[format.ID]bool) {
 	return judged
 }
 
+// isLate reports whether a bundle that has waited is past its not_after.
+func (s signing) isLate(id format.ID, time int64) bool {
+	tx := s.ordered[id.Expiry()][id]
+	return tx != nil && tx.Sections().HasTimes() && time > tx.Sections().NotAfter
+}
+
 func verdict(outcome format.Outcome, ended bool) string {
 	if !ended {
 		return "queued"
