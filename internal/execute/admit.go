@@ -24,6 +24,9 @@ func (x *Executor) Admit(txs []*format.Tx) []error {
 	errs := make([]error, len(txs))
 	unready := x.unready(x.source.Newest(), false)
 	chainTime, now := x.current().time, time.Now()
+	if x.config.Now != nil {
+		now = x.config.Now()
+	}
 	x.stateMu.RLock()
 	defer x.stateMu.RUnlock()
 	for i, tx := range txs {

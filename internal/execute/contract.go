@@ -40,6 +40,8 @@ type Config struct {
 	// Proposes reports whether a validator is the proposer of a round that is
 	// under way or about to be. Only its cuts are worth running ahead, and only its bundles rehearsing.
 	Proposes func(validator mesh.Peer, height format.Height, round int) bool
+	// Now replaces the wall clock where that decides whether a transaction has ended. It may be nil.
+	Now func() time.Time
 
 	// HaltHeight, unless it is zero, is the last height that an application commits.
 	//

@@ -29,11 +29,19 @@ func TestAnIdleRoundOrdersNothing(t *testing.T) {
 }
 
 func TestTheDoorHoldsBackAnExpiredFileUntilTheChainKnowsTheTime(t *testing.T) {
+	checkTheDoorAMinuteLater(t, func(*node) { time.Sleep(time.Minute) })
+}
+
+func TestADoorWithASlowClockHoldsBackAnExpiredFile(t *testing.T) {
+	checkTheDoorAMinuteLater(t, func(n *node) { n.clockLag = time.Minute })
+}
+
+func checkTheDoorAMinuteLater(t *testing.T, passAMinute func(*node)) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(vaultGenesis(0).Time))
 		c := newCharteredCluster(t, 1)
 		now, account := c.timeOf(c.Newest()+1), format.AddressOf(founders[0])
-		time.Sleep(time.Minute)
+		passAMinute(c.nodes[0])
 		for life, want := range map[time.Duration]error{-time.Second: nil, 10 * time.Second: execute.ErrCatchingUp, time.Hour: nil} {
 			s := specimen{Draft: c.draft(touching("a")...)}
 			s.actFor(account, account)

@@ -25,7 +25,6 @@ func TestOneRightClockKeepsTheChainsTime(t *testing.T) {
 }
 
 func TestASlowClockDoesNotHelpFastOnesToMoveTheTime(t *testing.T) {
-	bug := knownbug.Expect(t, "fast clocks on half of the power move the chain's time beside a slow one")
 	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
 		a.start(0, 1, 2, 3)
 		time.Sleep(2 * time.Second)
@@ -33,7 +32,7 @@ func TestASlowClockDoesNotHelpFastOnesToMoveTheTime(t *testing.T) {
 		a.restartWith(-time.Hour, 2)
 		a.restartWith(time.Hour, 0, 1)
 		if ahead := -a.lagSoon(t); ahead > time.Minute {
-			bug.Errorf("it is %v ahead", ahead.Round(time.Minute))
+			t.Errorf("it is %v ahead", ahead.Round(time.Minute))
 		}
 	})
 }
@@ -41,7 +40,6 @@ func TestASlowClockDoesNotHelpFastOnesToMoveTheTime(t *testing.T) {
 // Here the slow validator has still heard the right clock.
 func TestFastClocksBesideASlowOneDoNotHaltTheChain(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	bug := knownbug.Expect(t, "a quorum of fast and slow clocks halts the chain")
 	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
 		a.start(0, 1, 2, 3)
 		time.Sleep(2 * time.Second)
@@ -50,7 +48,7 @@ func TestFastClocksBesideASlowOneDoNotHaltTheChain(t *testing.T) {
 		a.restartWith(time.Hour, 0, 1)
 		from := a.seats[0].Newest()
 		if !a.within(time.Minute, func() bool { return a.seats[0].Newest() > from+20 }) {
-			bug.Errorf("it gains %d heights in a minute", a.seats[0].Newest()-from)
+			t.Errorf("it gains %d heights in a minute", a.seats[0].Newest()-from)
 		}
 	})
 }

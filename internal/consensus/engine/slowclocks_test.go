@@ -80,7 +80,7 @@ func TestSlowClocksDoNotFollowAQuarterOfThePower(t *testing.T) {
 // To every validator this looks like a halt of 10 s, after which two clocks are fast.
 func TestAClockThatIsSlowByLessThanAHaltDoesNotDelayTheTime(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	bug := knownbug.Expect(t, "a slow clock that a quorum needs sets the time, unless it is behind the chain's")
+	bug := knownbug.Expect(t, "the time does not make up for a halt while a quorum needs a slow clock")
 	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
 		a.start(0, 1, 2, 3)
 		time.Sleep(2 * time.Second)
@@ -92,6 +92,38 @@ func TestAClockThatIsSlowByLessThanAHaltDoesNotDelayTheTime(t *testing.T) {
 		a.start(0, 1, 2)
 		if lag := a.lagSoon(t); lag > clockSlack+time.Second {
 			bug.Errorf("the chain's time is %v late", lag)
+		}
+	})
+}
+
+// So it is when a virtual machine is resumed, whose clock has stood still for as long as the chain.
+func TestANeededClockThatHasMissedAHaltRefusesNoHeader(t *testing.T) {
+	t.Parallel()
+	slowtest.SkipIfShort(t)
+	const halt = 10 * time.Minute
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.useFormat3()
+		a.start(0, 1, 2, 3)
+		time.Sleep(2 * time.Second)
+		a.stop(2, 3)
+		time.Sleep(halt)
+		a.restartWith(-halt, 2)
+		if lag := a.lagSoon(t); lag.Abs() > clockSlack+time.Second {
+			t.Errorf("the chain's time is %v late", lag)
+		}
+	})
+}
+
+func TestAValidatorWithASlowClockKnowsWhatTimeHasPassed(t *testing.T) {
+	t.Parallel()
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.seats[2].skew, a.seats[3].skew = -time.Minute, time.Hour
+		a.start(0, 1, 2, 3)
+		time.Sleep(2 * time.Second)
+		for _, s := range a.seats[:3] {
+			if off := time.Until(s.Now()); off.Abs() > time.Second {
+				t.Errorf("beside one slow and one fast clock, validator %d is off by %v", s.voter.self, off)
+			}
 		}
 	})
 }

@@ -7,17 +7,36 @@ The new test found a halt too: a slow validator that returned to a waiting chain
 
 **Cause.** A precommit is bounded by the time that a quorum has shown, and that quorum needed the slow clock. And a slow validator dated its precommits by its own clock.
 
-**Fix.** The chain's time leads a right clock by at most 2 s, so a clock that is 5 s behind it is known to be wrong. Where a quorum needs such clocks, the earliest of all the others stands for them.
-That is no later than a right clock, if the quorum has one. A validator whose own clock is refuted dates its precommits by the bound. Nothing new is refused, and no result changes.
+**First fix, since undone.** A clock that is 5 s behind the chain's time is known to be wrong, so the earliest of the other clocks stood for it in the quorum. That brought two bugs, which a second reading found.
 
-Both rules need the unrefuted clocks to hold a third of the power. Otherwise one liar could lead a chain whose time is ahead of all honest clocks, and such a chain would never wait for them.
+- Two of four an hour fast, beside one that was slow and one that was down, moved the time an hour ahead for good.
+- If the slow one had still heard the right clock, the chain halted. Traced: the fast ones dated their precommits an hour ahead, and the slow one refused that header in every round.
+
+**Fix.** Nothing stands in for a clock. The newest header's time runs on by the monotonic clock, and a validator may date its precommit up to that, whatever a quorum has shown. A refuted clock is replaced by it.
+That header is at most 2 s ahead of a right clock, and stays so as it runs on. So the time jumps only on the word of a quorum's clocks, as it did before, and never stands.
+A refuted clock is replaced only if a third of the power shows others. Otherwise a chain whose time is ahead would never wait for the clocks.
+
+A voter also refused any header that was 30 s ahead of all that it knew. But a machine that is resumed after ten minutes knows no better, and halted a chain that needed it for as long again.
+The median lies between honest precommits, which are bounded, so the rule guards only against `be37683`. It is now off under format 3, and for a refuted clock.
+
+The door held back an expired payment by its own clock alone, so a slow one let it in. It now also goes by the time that over a third of the power has shown.
 
 **Not chosen.** To refuse blocks by the wall clock lets one fast clock beside an outage stop the ordering.
 
-**Cost.** Fast clocks and refuted slow ones now add up: if they are a quorum together, and no right clock is heard, the time moves ahead. That still takes wrong clocks on over two thirds. It is an open bug, and `TestASlowClockDoesNotHelpFastOnesToMoveTheTime` is expected to fail.
-If only the slow validator has heard a right clock, the chain halts instead: `TestFastClocksBesideASlowOneDoNotHaltTheChain`. Probably it refuses the header that the fast ones have dated; that was not traced.
+**Cost.** A halt in which most of a quorum restarts is not made up for while that quorum needs a slow clock. The first fix did make up for it, if that clock was refuted.
+Clocks that are fast on over a third of the power have every door hold back the payments that would end within their lead. Liars with over a third can now move the time in one step, where it took 30 s a height.
 
-**What stays.** A slow clock that is not behind the chain's time, as after a longer halt or a gradual drift, sets the time if a quorum needs it or if it has the median. The time then runs, but late.
-Every validator sees just what it would if that clock were right and the others fast, so no rule serves both cases. A time that is ahead could never be taken back.
+**What no program can mend.** Take four validators, of which one is down and three restart.
 
-**Tests.** `TestClocksBehindTheChainsTimeDoNotStopIt` fails without the fix. `TestSlowClocksDoNotFollowAQuarterOfThePower` tests the guard. `TestAClockThatIsSlowByLessThanAHaltDoesNotDelayTheTime` is expected to fail.
+| | The halt lasts | Two clocks are | The third is |
+|---|---|---|---|
+| First world | an hour | right | slow by some time S |
+| Second world | a moment | an hour fast | an hour fast, less S |
+
+Every clock reads the same in both, so any program gives the chain the same time. If S is an hour or more, only half of the power is fast in the second world, and the time must not move. Then it is an hour late in the first.
+A smaller S needs only a longer halt in the second world. To order nothing instead would let half of the clocks stop the chain. Of the three, only a late time mends itself, once a quorum shows the right one.
+Until then an expired payment can apply if a faulty validator admits it, or one with a slow clock that has yet to hear the others vote.
+
+**Tests.** `TestClocksBehindTheChainsTimeDoNotStopIt` fails with neither fix. `TestASlowClockDoesNotHelpFastOnesToMoveTheTime`, `TestFastClocksBesideASlowOneDoNotHaltTheChain` and `TestANeededClockThatHasMissedAHaltRefusesNoHeader` fail with the first.
+`TestAValidatorWithASlowClockKnowsWhatTimeHasPassed` and `TestADoorWithASlowClockHoldsBackAnExpiredFile` test the door.
+`TestAClockThatIsSlowByLessThanAHaltDoesNotDelayTheTime` is the first world, and is expected to fail. `TestTheChainGoesOnAtTheRightTimeBesideWrongClocks` has the second.

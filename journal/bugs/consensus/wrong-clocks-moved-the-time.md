@@ -5,7 +5,7 @@ A header's time is the median of the precommits in its commit. A commit may have
 **Options.** Refusing headers that are ahead of the own clock halts the chain while the clocks are wrong. But a validator with a wrong clock is honest, so it can keep its own precommit in bounds.
 
 **The fix** (`engine/clock.go`). A precommit is dated by the earlier of the own clock and 2 s past the time that a quorum's prevotes have shown. That bound runs on by the monotonic clock.
-As a second guard, a voter refuses a new header that is 30 s ahead of its clock, of that bound and of the header's parent.
+As a second guard, a voter refuses a new header that is 30 s ahead of its clock, of that bound and of the header's parent. Format 3 [drops that](slow-clocks-stopped-the-time.md).
 
 With two of four or four of seven clocks hours ahead, the chain goes on within 3 s of the right time (`TestTheChainGoesOnAtTheRightTimeBesideWrongClocks`).
 
