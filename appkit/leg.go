@@ -15,6 +15,7 @@ type Leg struct {
 	Height format.Height
 	Now    uint64 // the megablock's time, in Unix seconds
 	Rules  uint64 // that the network has the application under: see [App.Rules] and [Since]
+	Limit  uint64 // on the size of the state, in bytes
 
 	app    string
 	args   []byte

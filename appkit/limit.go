@@ -111,11 +111,11 @@ func widthOf(key, value []byte) (width int) {
 // checkSize judges a leg that has run.
 func (e *execution) checkSize(item *protocol.Item, leg protocol.Leg, before trie.Size) *Rejection {
 	after := e.draft.Size()
-	rejection := e.limit.check(before, after)
-	if e.founders != nil && sizeLimit(after.Bytes) > e.limit {
+	rejection := e.runner.limit.check(before, after)
+	if e.founders != nil && sizeLimit(after.Bytes) > e.runner.limit {
 		bought := item.LegGrowth != nil && (e.freeGrowth == nil || *item.LegGrowth > *e.freeGrowth && checkGrowth(before, after, 0, *item.LegGrowth-*e.freeGrowth) == nil)
 		numbers := e.weighs && e.widened <= 0 && after.Records <= before.Records
-		rejection = e.limit.checkReserve(before, after, bought || numbers || e.founders()[*cmp.Or(leg.Sender, &item.Sender)])
+		rejection = e.runner.limit.checkReserve(before, after, bought || numbers || e.founders()[*cmp.Or(leg.Sender, &item.Sender)])
 	}
 	if rejection == nil && item.LegGrowth != nil && !e.runner.leg.due {
 		return checkGrowth(before, after, e.runner.leg.prepaid, *item.LegGrowth)

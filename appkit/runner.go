@@ -20,6 +20,7 @@ type runner struct {
 	height format.Height
 	now    uint64
 	rules  uint64
+	limit  sizeLimit
 	leg    Leg // reused, with its buffers
 }
 
@@ -45,7 +46,7 @@ func (r *runner) runLeg(v view, sender Address, in protocol.Leg, single bool) (f
 		leg.output.reset(in.Call)
 	}
 	*leg = Leg{
-		Method: method, Sender: sender, Height: r.height, Now: r.now, Rules: r.rules,
+		Method: method, Sender: sender, Height: r.height, Now: r.now, Rules: r.rules, Limit: uint64(r.limit),
 		app: r.app.Name, args: args, purse: in.Purse, output: leg.output, laterKit: r.app.laterKit(r.rules),
 		state: state{view: v, budget: MeterLimit, scratch: leg.scratch},
 	}

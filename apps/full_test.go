@@ -35,9 +35,13 @@ func TestTheFirstStateTakesLittleOfTheRoomToGrow(t *testing.T) {
 
 // startCramped returns a network whose applications have room for some hundreds of records.
 func startCramped(t *testing.T, founders ...string) *appkittest.Network {
+	return startLimited(t, 320_000, founders...)
+}
+
+func startLimited(t *testing.T, growth uint64, founders ...string) *appkittest.Network {
 	sections := apps.Genesis(len(funded))
 	for i := range sections {
-		sections[i].MaxGrowth = 320_000
+		sections[i].MaxGrowth = growth
 	}
 	network := must.Get(appkittest.New(appkittest.Config{Apps: apps.All(), Sections: sections, Accounts: funded, Founders: founders}))
 	t.Cleanup(network.Close)

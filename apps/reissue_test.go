@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/megablock/appkit/appkittest"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 func TestAPaymentForASettledInvoiceReachesNoNewOne(t *testing.T) {
@@ -51,10 +53,10 @@ func TestTheReferenceOfALapsedObjectStaysTaken(t *testing.T) {
 	}
 }
 
-// At one a step, 180 are retired at any time.
+// Under rules 2, at one a step, 180 are retired at any time.
 func TestRetiredReferencesStopGrowing(t *testing.T) {
 	t.Parallel()
-	network := start(t)
+	network := startWith(t, underRules2())
 	for reference := range 1000 {
 		network.Play(t, fmt.Sprintf("dave: auction list %d 1 0\nwait 10s", reference))
 	}
@@ -68,15 +70,67 @@ func TestRetiredReferencesStopGrowing(t *testing.T) {
 }
 
 func TestAVeryLatePaymentForALapsedInvoiceReachesNoNewOne(t *testing.T) {
-	bug := knownbug.Expect(t, "a payment that comes half an hour after its unpaid invoice has gone reaches a new one with the same reference")
-	network := start(t)
-	network.Play(t, `
+	t.Parallel()
+	start(t).Play(t, `
 		dave: invoices issue 7 @bob 500 60 0
 		wait 60s
 		dave: invoices tidy
-		wait 1799s
+		wait 1000h
 		dave: invoices issue 7 @erin 500 60 0 => taken
-		wait 1s`)
+		bob: ledger withdraw USD 500; invoices pay @dave 7 all => not_found at 1`)
+}
+
+// churn lets invoices lapse, one a height and a second, under references from the first on.
+func churn(t *testing.T, network *appkittest.Network, first, count int) {
+	for i := range count {
+		if outcome := network.Send("erin", fmt.Sprintf("invoices issue %d @bob 1 1 0", first+i)); outcome.Status != format.Applied {
+			t.Fatalf("invoice %d is %v", first+i, outcome)
+		}
+		network.Wait(time.Second)
+	}
+}
+
+// startForgetful has invoices keep the references of 256 pages, and then only those that a payment may still name.
+func startForgetful(t *testing.T) *appkittest.Network {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	return startLimited(t, 4<<20)
+}
+
+func TestUnpaidReferencesStopGrowing(t *testing.T) {
+	network := startForgetful(t)
+	network.Play(t, `
+		dave: invoices issue 7 @bob 500 100000 0
+		dave: invoices waive @dave 7 500`)
+	churn(t, network, 0, 30_000)
+	var entries int
+	for page := range uint64(4096) {
+		entries += len(network.Get("invoices", format.EncodeCall("unpaid", format.Uint(page)))) / 16
+	}
+	if entries < 255*60 || entries > 255*64+500 {
+		t.Errorf("%d are remembered", entries)
+	}
+	// A payment may live as long as its invoice was to.
+	network.Play(t, "dave: invoices issue 7 @erin 500 60 0 => taken")
+}
+
+// After a halt the time has leapt, and a transaction still has its heights to live.
+func TestAReferenceOutlivesTheTransactionsThatAHaltKeptWaiting(t *testing.T) {
+	t.Parallel()
+	network := startCramped(t)
+	churn(t, network, 0, 1500)
+	network.Wait(1000 * time.Hour)
+	churn(t, network, 1500, 1500)
+	for reference := range 1500 {
+		network.Play(t, fmt.Sprintf("erin: invoices issue %d @bob 1 1 0 => taken", reference))
+	}
+}
+
+func TestAPaymentThatOutlivesItsInvoiceReachesNoNewOneAfterAnyNumberOfOthers(t *testing.T) {
+	network := startForgetful(t)
+	bug := knownbug.Expect(t, "a prepared payment that outlives its unpaid invoice reaches a new one with the same reference, once that is forgotten")
+	network.Play(t, "dave: invoices issue 7 @bob 500 60 0")
+	churn(t, network, 0, 20_000)
 	network.Send("dave", "invoices issue 7 @erin 500 60 0")
 	if network.Send("bob", "ledger withdraw USD 500", "invoices pay @dave 7 all").Status == format.Applied {
 		bug.Errorf("Bob has paid Erin's invoice")

@@ -33,6 +33,20 @@ func TestRules1KeepTheResultsOfVersion2(t *testing.T) {
 	checkResults(t, underRules1())
 }
 
+func TestRules2KeepTheResultsOfVersion3(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	checkResults(t, underRules2())
+}
+
+func underRules2() []appkit.App {
+	all := apps.All()
+	for i := range all {
+		all[i].Version, all[i].Rules = "3", 2
+	}
+	return all
+}
+
 func underRules1() []appkit.App {
 	all := apps.All()
 	for i := range all {

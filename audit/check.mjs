@@ -96,7 +96,7 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
           if (own) return count("adoptions");
           if (!ran) return count("never_ran");
           if (p === apps.length && !bundle && cut.some((tx) => tx.id === id && (!tx.legs[0][0] || /^(unauthorized|duplicate)$/.test(outcome.code)))) return count("ended_by_ordering"); // ordering.mjs judges these
-          const tx = W.readTransaction(W.b64(transactions[index])), { verdict, purses, outputs: said } = model.run(h, num(timeUnixMs), tx, rulesAt(bundle ? h : ordered));
+          const tx = W.readTransaction(W.b64(transactions[index])), { verdict, purses, outputs: said } = model.run(h, num(timeUnixMs), tx, rulesAt(bundle ? h : ordered), bundle ? h : ordered);
           expect(tx.id === id && transactions[index] === sent.get(id)?.bytes, "once", `${id} ran with other bytes than were sent`);
           expect(tx.genesis === genesisHash, "genesis", `${id} ran, and is signed for another genesis`);
           if (!outcome.code) tx.legs.forEach(([app, c]) => methods.add(`${app} ${W.readCall(c)[0]}`));

@@ -79,21 +79,26 @@ function enqueue(id, again) { // pushes, then pops twice
 const lapsed = (r) => r[0] > 0n && r[0] <= leg.now, after = (s) => (positive(s), fit(leg.now + s));
 const object = (...id) => { const r = find(OBJECT[leg.app], ...id); must(!lapsed(r), "not_found"); return r; };
 const payIn = (r, p) => { const n = usd(p); r[0] = 0n; return n; };
-function search(creator, reference, wanted) { // among the retired IDs, whose entries are 32 hexadecimal digits
-  const mark = hex(H(unhex(creator.slice(1)), u64be(reference))).slice(0, 16);
+function search(tree, creator, reference) { // among the retired or the unpaid IDs, whose entries are 32 hexadecimal digits
+  const mark = hex(H(unhex(creator.slice(1)), u64be(reference))).slice(0, 16), places = [];
   for (let page = 1n, bits = BigInt("0x" + mark); ; page = 2n * page + (bits & 1n), bits >>= 1n) {
-    const entries = get("retired", page)?.[0].slice(2).match(/.{32}/g) ?? [], at = entries.findIndex((e) => wanted(e.startsWith(mark), leg.now < BigInt("0x" + e.slice(16))));
-    if (at >= 0 || entries.length < 64) return { page, entries, at, mark };
+    const entries = get(tree, page)?.[0].slice(2).match(/.{32}/g) ?? [];
+    const place = (at) => ({ page, store: (term) => put([tree, page], ["0x" + entries.toSpliced(at, 1, mark + hex(u64be(term))).join("")]) });
+    places.push(...entries.map((e, at) => ({ ...place(at), own: e.startsWith(mark), term: BigInt("0x" + e.slice(16)) })));
+    if (entries.length < 64) return { places, end: place(entries.length) };
   }
 }
-const retired = (...id) => search(...id, (own, holds) => own && holds).at >= 0;
+const retired = (...id) => search("retired", ...id).places.some((p) => p.own && leg.now < p.term) || search("unpaid", ...id).places.some((p) => p.own);
 function remove(...id) {
-  const until = get(OBJECT[leg.app], ...id)[0] ? leg.now + 1800n : 2n ** 64n - 1n;
+  const lapses = get(OBJECT[leg.app], ...id)[0], epoch = leg.height / 1024n, ages = 2n ** 34n;
   put([OBJECT[leg.app], ...id], null);
   if (leg.rules < 2) return;
-  const { page, entries, at, mark } = search(...id, (_, holds) => !holds);
-  entries[at < 0 ? entries.length : at] = mark + hex(u64be(until));
-  put(["retired", page], ["0x" + entries.join("")]);
+  if (leg.rules < 3 || !lapses) {
+    const { places, end } = search("retired", ...id);
+    return void (places.find((p) => p.term <= leg.now) ?? end).store(lapses ? leg.now + 1800n : 2n ** 64n - 1n);
+  }
+  const { places, end } = search("unpaid", ...id), stale = places.filter((p) => p.term / ages <= epoch && p.term % ages < leg.now).sort((a, b) => Number(a.term - b.term));
+  (end.page < 8192n ? end : stale[0] ?? end).store((epoch + 11n) * ages + min(max(leg.now + 1800n, lapses), ages - 1n)); // under the default limit
 }
 function create(reference, record) {
   const kind = OBJECT[leg.app], old = get(kind, leg.sender, reference);
@@ -291,15 +296,15 @@ export class Model {
   root(app) { return hex(rootOf(this.tries[app])); }
   begin(height, time, sender) {
     const touched = new Map(), model = this;
-    return (leg = { sender, now: BigInt(Math.floor(time / 1000)), coins: {}, loans: {}, returned: [], events: [], touched,
+    return (leg = { sender, height: BigInt(height), now: BigInt(Math.floor(time / 1000)), coins: {}, loans: {}, returned: [], events: [], touched,
       put(key, record) { touched.set(`${this.app} ${key}`, [this.app, key, record]); return record; },
       get(key) { return touched.has(`${this.app} ${key}`) ? touched.get(`${this.app} ${key}`)[2] : this.put(key, model.read(height, this.app, key)?.slice() ?? null); } });
   }
   // Runs a transaction. Returns "applied" or "LEG CODE", the coins in the purse after each accepted leg, and their outputs under these rules, which go by application.
-  run(height, time, tx, rules) {
+  run(height, time, tx, rules, seen = height) {
     const holdings = structuredClone(tx.legs.reduce((o, [app]) => ({ ...o, [app]: this.holdings[app] }), {})), purses = [], said = [];
     let at = 0;
-    this.begin(height, time, "@" + tx.sender);
+    this.begin(height, time, "@" + tx.sender).height = BigInt(seen);
     try {
       for (const [i, [app, bytes]] of tx.legs.entries()) {
         const before = { ...leg.coins };

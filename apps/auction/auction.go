@@ -13,7 +13,7 @@ import (
 
 // App is the auction house.
 var App = appkit.App{
-	Name: "auction", Version: "3", Rules: 2, KitRules: 2, Genesis: till.Genesis(genesis),
+	Name: "auction", Version: "4", Rules: 3, KitRules: 2, Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
 		"list":    appkit.Method(list),
 		"bid":     owned.Method(lots, bid),

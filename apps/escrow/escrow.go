@@ -13,7 +13,7 @@ import (
 
 // App is the escrow service.
 var App = appkit.App{
-	Name: "escrow", Version: "3", Rules: 2, KitRules: 2, Genesis: till.Genesis(genesis),
+	Name: "escrow", Version: "4", Rules: 3, KitRules: 2, Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
 		"open":    appkit.Method(open),
 		"fund":    owned.Method(deals, fund),

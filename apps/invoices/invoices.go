@@ -11,7 +11,7 @@ import (
 
 // App is the invoicing service.
 var App = appkit.App{
-	Name: "invoices", Version: "3", Rules: 2, KitRules: 2, Genesis: till.Genesis(genesis),
+	Name: "invoices", Version: "4", Rules: 3, KitRules: 2, Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
 		"issue":   appkit.Method(issue),
 		"pay":     owned.Returning(invoices, pay),

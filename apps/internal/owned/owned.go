@@ -9,7 +9,8 @@
 // been paid into. Nothing that a stranger does brings that time nearer.
 //
 // From rules 2 on, an ID stays taken once its object is gone: for ever if that was paid into, and
-// otherwise for half an hour. So a payment, a bid or a verdict that is under way reaches no other.
+// otherwise for half an hour, or from rules 3 on for as long as there is room. So a payment, a bid or
+// a verdict that is under way reaches no other.
 package owned
 
 import (
@@ -49,7 +50,7 @@ func NewTable[R any](noun string) Table[R] {
 
 // Schema returns the tables of the objects, of their queue, and of the IDs of those that are gone.
 func (t Table[R]) Schema() appkit.Schema {
-	return appkit.Schema{t.records, t.lapsing.Schema(), appkit.DeclaredSince(retiringRules, retired)}
+	return appkit.Schema{t.records, t.lapsing.Schema(), appkit.DeclaredSince(retiringRules, retired), appkit.DeclaredSince(rememberingRules, unpaid)}
 }
 
 // Fill stores the operator's standing objects.
@@ -94,15 +95,15 @@ func (t Table[R]) Tidy(leg *appkit.Leg, _ struct{}) error {
 func (t Table[R]) examine(leg *appkit.Leg, id ID) bool {
 	r := t.records.Get(leg, id)
 	if r.lapsed(leg.Now) {
-		t.delete(leg, id, false)
+		t.delete(leg, id, r.lapses)
 		return false
 	}
 	return r.lapses != Never
 }
 
-func (t Table[R]) delete(leg *appkit.Leg, id ID, paid bool) {
+func (t Table[R]) delete(leg *appkit.Leg, id ID, lapses uint64) {
 	if t.records.Delete(leg, id); leg.Rules >= retiringRules {
-		retire(leg, id, paid)
+		retire(leg, id, lapses)
 	}
 }
 
@@ -160,7 +161,7 @@ func Returning[R, A, V any](t Table[R], change func(*appkit.Leg, *Object[R], A) 
 			return values, err
 		}
 		if o.deleted {
-			t.delete(leg, a.id, o.lapses == Never)
+			t.delete(leg, a.id, o.lapses)
 		} else {
 			t.records.Set(leg, a.id, record[R]{o.lapses, o.Value})
 		}

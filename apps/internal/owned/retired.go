@@ -13,7 +13,7 @@ import (
 const (
 	// retiringRules are the first under which the ID of an object that is gone stays taken.
 	retiringRules = 2
-	// unpaidSeconds is how long, if nobody has paid into it: thirty times a transaction's usual life. Such
+	// unpaidSeconds is how long at least, if nobody has paid into it: thirty times a transaction's usual life. Such
 	// objects cost nothing to make, so to remember them for ever would fill the state.
 	unpaidSeconds = 1800
 
@@ -31,10 +31,10 @@ func (id ID) fingerprint() uint64 {
 }
 
 // path yields pages with their numbers, up to the first that is not full.
-func path(leg *appkit.Leg, bits uint64) iter.Seq2[uint64, []byte] {
+func path(leg *appkit.Leg, tree *appkit.Table[uint64, []byte], bits uint64) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
 		for number := uint64(1); ; number, bits = 2*number+bits%2, bits/2 {
-			if page := retired.Get(leg, number); !yield(number, page) || len(page) < pageBytes {
+			if page := tree.Get(leg, number); !yield(number, page) || len(page) < pageBytes {
 				return
 			}
 		}
@@ -43,31 +43,51 @@ func path(leg *appkit.Leg, bits uint64) iter.Seq2[uint64, []byte] {
 
 func holds(leg *appkit.Leg, entry []byte) bool { return leg.Now < binary.BigEndian.Uint64(entry[8:]) }
 
-func isRetired(leg *appkit.Leg, id ID) bool {
-	fingerprint := id.fingerprint()
-	for _, page := range path(leg, fingerprint) {
-		for entry := range slices.Chunk(page, entryBytes) {
-			if binary.BigEndian.Uint64(entry) == fingerprint && holds(leg, entry) {
-				return true
+// find returns the entries of a tree that have a fingerprint.
+func find(leg *appkit.Leg, tree *appkit.Table[uint64, []byte], fingerprint uint64) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, page := range path(leg, tree, fingerprint) {
+			for entry := range slices.Chunk(page, entryBytes) {
+				if binary.BigEndian.Uint64(entry) == fingerprint && !yield(entry) {
+					return
+				}
 			}
 		}
 	}
-	return false
 }
 
-func retire(leg *appkit.Leg, id ID, paid bool) {
-	fingerprint, until := id.fingerprint(), leg.Now+unpaidSeconds
-	if paid {
-		until = math.MaxUint64
+func isRetired(leg *appkit.Leg, id ID) bool {
+	fingerprint := id.fingerprint()
+	for entry := range find(leg, retired, fingerprint) {
+		if holds(leg, entry) {
+			return true
+		}
 	}
-	entry := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, fingerprint), until)
-	for number, page := range path(leg, fingerprint) {
+	return leg.Rules >= rememberingRules && isRemembered(leg, fingerprint)
+}
+
+// store puts an entry at a place in a page, which may be its end.
+func store(leg *appkit.Leg, tree *appkit.Table[uint64, []byte], number uint64, page []byte, at int, fingerprint, term uint64) {
+	entry := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, fingerprint), term)
+	tree.Set(leg, number, slices.Concat(page[:at], entry, page[min(at+entryBytes, len(page)):]))
+}
+
+// retire takes the time at which the object was to lapse.
+func retire(leg *appkit.Leg, id ID, lapses uint64) {
+	fingerprint, until := id.fingerprint(), leg.Now+unpaidSeconds
+	if lapses == Never {
+		until = math.MaxUint64
+	} else if leg.Rules >= rememberingRules {
+		remember(leg, fingerprint, max(until, lapses))
+		return
+	}
+	for number, page := range path(leg, retired, fingerprint) {
 		at := 0
 		for at < len(page) && holds(leg, page[at:]) {
 			at += entryBytes
 		}
 		if at < pageBytes {
-			retired.Set(leg, number, slices.Concat(page[:at], entry, page[min(at+entryBytes, len(page)):]))
+			store(leg, retired, number, page, at, fingerprint, until)
 			return
 		}
 	}

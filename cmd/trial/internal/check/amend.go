@@ -62,8 +62,9 @@ func (r *replay) checkSuspended(block *megablock, result format.Result) {
 	}
 }
 
-// effectOf runs a transaction in the model, under a charter.
-func (r *replay) effectOf(tx *format.Tx, time int64, charter *model.Charter) (effect *model.Effect) {
+// effectOf runs a transaction in the model, under the charter of the height that its legs see.
+func (r *replay) effectOf(tx *format.Tx, height format.Height, time int64) (effect *model.Effect) {
+	charter := r.charters.At(height)
 	if outcome, suspended := charter.Suspension(tx); suspended {
 		r.findings.violate(record.RuleModel, "%s ran in %s, which was suspended from height %d", tx.ID, tx.Legs[outcome.Leg].App, charter.Start)
 	}
@@ -73,7 +74,7 @@ func (r *replay) effectOf(tx *format.Tx, time int64, charter *model.Charter) (ef
 				r.model.SetRules(leg.App, charter.Applications[part].Rules)
 			}
 		}
-		effect = r.model.Run(tx, time)
+		effect = r.model.RunAt(tx, height, time)
 	} else {
 		effect = r.counter.Run()
 	}

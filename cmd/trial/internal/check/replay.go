@@ -201,7 +201,7 @@ func (r *replay) run(block *megablock, s settled, ordered format.Height, time in
 	if s.tx.IsBundle() {
 		ordered = block.manifest.Height
 	}
-	effect := r.effectOf(s.tx, time, r.charters.At(ordered))
+	effect := r.effectOf(s.tx, ordered, time)
 	if !sameOutcome(effect.Outcome, s.outcome) {
 		r.findings.violate(record.RuleModel, "at height %d, %s (%s) was %v, and in the model %v",
 			block.manifest.Height, s.tx.ID, calls(s.tx.Legs), s.outcome, effect.Outcome)

@@ -95,6 +95,7 @@ func kindOf(word string) func(format.Value) bool {
 // A leg is the call that is running. Its methods take an argument's index.
 type leg struct {
 	sender format.Address
+	height uint64
 	now    uint64
 	purse  Purse
 	args   []format.Value

@@ -113,8 +113,8 @@ func New(g *genesis.Genesis, accounts []format.Address) (*Model, error) {
 	return m, nil
 }
 
-// NewestRules are the newest that the document describes, and those that an application starts under.
-const NewestRules = 2
+// NewestRules are the newest that the document describes, and those that an application starts under. For most they equal rules 2.
+const NewestRules = 3
 
 // SetRules puts one of the twelve under some rules.
 func (m *Model) SetRules(app string, rules uint64) { m.app(app).rules = rules }
@@ -144,10 +144,13 @@ type Effect struct {
 
 // Run executes a single or a bundle as part of the next height, at a time in
 // Unix milliseconds. The effect is valid until the next call.
-func (m *Model) Run(tx *format.Tx, time int64) *Effect {
+func (m *Model) Run(tx *format.Tx, time int64) *Effect { return m.RunAt(tx, m.height+1, time) }
+
+// RunAt is [Model.Run] for legs that see another height, as a single that has waited does.
+func (m *Model) RunAt(tx *format.Tx, height format.Height, time int64) *Effect {
 	m.keep()
 	m.effect = Effect{Purses: m.effect.Purses[:0], Outputs: m.effect.Outputs[:0]}
-	m.leg = leg{now: uint64(time / 1000), args: m.leg.args, values: m.leg.values, events: m.leg.events}
+	m.leg = leg{height: uint64(height), now: uint64(time / 1000), args: m.leg.args, values: m.leg.values, events: m.leg.events}
 	if m.effect.Outcome = m.runLegs(tx); m.effect.Outcome.Status != format.Applied {
 		for _, table := range m.dirty {
 			table.undo()

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 )
 
 // A queue is the keys "queue" and "queued".
@@ -59,39 +60,71 @@ type owned[R any] struct {
 	*table[ownedID, ownedRecord[R]]
 	queue   queue[ownedID]
 	retired *table[uint64, retiredPage]
+	unpaid  *table[uint64, retiredPage]
 }
 
 type retiredPage struct{ Entries blob }
 
+func noPage(uint64) (none retiredPage, _ bool) { return none, false }
+
 // A blob is any number of bytes.
 type blob string
 
+// A place is where an entry is, or would be appended.
+type place struct {
+	page uint64
+	at   int
+}
+
 // search returns the first place on an ID's path whose entry is wanted, or else the first that has none, and the ID's fingerprint.
-func (o owned[R]) search(id ownedID, wanted func(own bool, until uint64) bool) (page uint64, at int, mark blob, found bool) {
+func search(tree *table[uint64, retiredPage], id ownedID, wanted func(p place, own bool, term uint64) bool) (p place, mark blob, found bool) {
 	sum := sha256.Sum256(binary.BigEndian.AppendUint64(id.Creator[:], id.Reference))
-	page, mark = 1, blob(sum[:8])
+	p.page, mark = 1, blob(sum[:8])
 	for bit := 0; ; bit++ {
-		entries := o.retired.get(page).Entries
-		for at = 0; at < 1024; at += 16 {
-			if at == len(entries) || wanted(entries[at:at+8] == mark, binary.BigEndian.Uint64([]byte(entries[at+8:at+16]))) {
-				return page, at, mark, at < len(entries)
+		entries := tree.get(p.page).Entries
+		for p.at = 0; p.at < 1024; p.at += 16 {
+			if p.at == len(entries) || wanted(p, entries[p.at:p.at+8] == mark, binary.BigEndian.Uint64([]byte(entries[p.at+8:p.at+16]))) {
+				return p, mark, p.at < len(entries)
 			}
 		}
-		page = page<<1 | binary.BigEndian.Uint64(sum[:])>>bit&1
+		p.page = p.page<<1 | binary.BigEndian.Uint64(sum[:])>>bit&1
 	}
+}
+
+func (p place) put(tree *table[uint64, retiredPage], mark blob, term uint64) {
+	old := tree.get(p.page).Entries
+	tree.set(p.page, retiredPage{old[:p.at] + mark + blob(binary.BigEndian.AppendUint64(nil, term)) + old[min(p.at+16, len(old)):]})
 }
 
 // end deletes an object, and from rules 2 on retires its ID.
 func (o owned[R]) end(l *leg, id ownedID) {
-	until := l.now + 1800
-	if o.get(id).Lapses == 0 {
+	lapses, until := o.get(id).Lapses, l.now+1800
+	if lapses == 0 {
 		until = math.MaxUint64
 	}
-	if o.delete(id); o.app.rules >= 2 {
-		page, at, mark, _ := o.search(id, func(_ bool, until uint64) bool { return until <= l.now })
-		old := o.retired.get(page).Entries
-		o.retired.set(page, retiredPage{old[:at] + mark + blob(binary.BigEndian.AppendUint64(nil, until)) + old[min(at+16, len(old)):]})
+	switch o.delete(id); {
+	case o.app.rules >= 3 && lapses != 0:
+		o.remember(l, id, min(max(until, lapses), 1<<34-1))
+	case o.app.rules >= 2:
+		p, mark, _ := search(o.retired, id, func(_ place, _ bool, until uint64) bool { return until <= l.now })
+		p.put(o.retired, mark, until)
 	}
+}
+
+// remember goes by the default limit, as the whole model does.
+func (o owned[R]) remember(l *leg, id ownedID, until uint64) {
+	var stale place
+	least := uint64(math.MaxUint64)
+	p, mark, _ := search(o.unpaid, id, func(p place, _ bool, term uint64) bool {
+		if term>>34 <= l.height/1024 && term%(1<<34) < l.now && term < least {
+			stale, least = p, term
+		}
+		return false
+	})
+	if stale.page != 0 && p.page >= genesis.DefaultMaxGrowth/16384 {
+		p = stale
+	}
+	p.put(o.unpaid, mark, (l.height/1024+11)<<34|until)
 }
 
 // newOwned returns a table in which the operator's objects 0 to 1023 start as
@@ -104,7 +137,8 @@ func newOwned[R any](app *application, name string, first R, worth func(R) Amoun
 		table: newTable(app, name, atGenesis, func(r ownedRecord[R]) Amounts { return worth(r.Object) }),
 		queue: newQueue[ownedID](app),
 
-		retired: newTable(app, "retired", func(uint64) (none retiredPage, _ bool) { return none, false }, nil),
+		retired: newTable(app, "retired", noPage, nil),
+		unpaid:  newTable(app, "unpaid", noPage, nil),
 	}
 }
 
@@ -113,8 +147,9 @@ func (o owned[R]) create(l *leg, lapses uint64, object R) {
 	id := ownedID{l.sender, l.uint(0)}
 	old, recorded := o.lookup(id)
 	require(!recorded || old.hasLapsed(l.now), "taken")
-	_, _, _, retired := o.search(id, func(own bool, until uint64) bool { return own && l.now < until })
-	require(o.app.rules < 2 || !recorded && !retired, "taken")
+	_, _, retired := search(o.retired, id, func(_ place, own bool, until uint64) bool { return own && l.now < until })
+	_, _, unpaid := search(o.unpaid, id, func(_ place, own bool, _ uint64) bool { return own })
+	require(o.app.rules < 2 || !recorded && !retired && !unpaid, "taken")
 	o.set(id, ownedRecord[R]{lapses, object})
 	if recorded || lapses == 0 {
 		return
