@@ -6,7 +6,9 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/format/schema"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/knownbug"
 )
 
 type payroll struct {
@@ -18,8 +20,12 @@ var payrolls = NewAgenda[payroll]("payroll")
 
 // runDue sends due once, as a validator does, for a payroll whose steps each open 20 accounts.
 func runDue(t *testing.T, rules uint64, task payroll, freeGrowth *uint64) protocol.Result {
+	return runDueOn(t, tallyOptions(), 2, rules, task, freeGrowth)
+}
+
+func runDueOn(t *testing.T, options Options, kitRules, rules uint64, task payroll, freeGrowth *uint64) protocol.Result {
 	app := App{
-		Name: "tally", Rules: 2, KitRules: 2,
+		Name: "tally", Rules: 2, KitRules: kitRules,
 		Genesis: func(g *Genesis) error { payrolls.Add(g, 0, task); return nil },
 		Run: payrolls.Method(func(leg *Leg, task *payroll) bool {
 			for range 20 {
@@ -29,7 +35,7 @@ func runDue(t *testing.T, rules uint64, task payroll, freeGrowth *uint64) protoc
 			return task.paid >= 2000
 		}),
 	}
-	host := noError(Open(app, tallyOptions()))
+	host := noError(Open(app, options))
 	defer host.Close()
 	item := protocol.Item{Sender: Address{1}, Single: true, LegGrowth: freeGrowth, Legs: []protocol.Leg{{Call: format.EncodeCall(schema.Due)}}}
 	request := protocol.ExecuteRequest{Parent: noError(host.Info(t.Context())).Version, Height: 1, Rules: rules, Items: []protocol.Item{item}}
@@ -60,6 +66,22 @@ func TestDueWorkKeepsItsResultsUnderEarlierRules(t *testing.T) {
 	large, priced := runDue(t, 1, payroll{payees: strings.Repeat("x", 82_000)}, nil), runDue(t, 1, payroll{}, new(uint64(16)))
 	if large.Code != CodeMeter || priced.Code != CodeFull {
 		t.Errorf("the codes are %q and %q", large.Code, priced.Code)
+	}
+}
+
+func TestDueWorkOfAProgramWithoutKitRulesMakesStepsOnANewNetwork(t *testing.T) {
+	options := tallyOptions()
+	options.Genesis.Format = genesis.Format3
+	large, priced := runDueOn(t, options, 0, 1, payroll{payees: strings.Repeat("x", 82_000)}, nil), runDueOn(t, options, 0, 1, payroll{}, new(uint64(16)))
+	if large.Code != "" || priced.Code != "" {
+		t.Errorf("the codes are %q and %q", large.Code, priced.Code)
+	}
+}
+
+func TestDueWorkOfAProgramWithoutKitRulesMakesStepsUnderItsNextRulesOnAnOldNetwork(t *testing.T) {
+	bug := knownbug.Expect(t, "on an old network a large task stops the agenda of a program that does not set App.KitRules")
+	if result := runDueOn(t, tallyOptions(), 0, 2, payroll{payees: strings.Repeat("x", 82_000)}, nil); result.Code != "" {
+		bug.Errorf("due is rejected as %s", result.Code)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"tidewater.example/megablock/genesis"
 )
@@ -17,22 +18,28 @@ type census struct {
 	err             error // It stops only the rules that need the count.
 }
 
-// keepCensus returns a function that takes the census until one succeeds, so a restored file needs no restart.
-func keepCensus(options Options) func() census {
-	var (
-		mu    sync.Mutex
-		last  census
-		taken bool
-	)
-	return func() census {
-		mu.Lock()
-		defer mu.Unlock()
-		if !taken {
-			last = takeCensus(options)
-			taken = last.err == nil
-		}
-		return last
+// A censusTaker takes the census until one succeeds, so a restored file needs no restart.
+type censusTaker struct {
+	options Options
+
+	mu   sync.Mutex
+	last census
+	next time.Time // for [censusTaker.recent]; zero before the first try
+}
+
+func (t *censusTaker) take() census { return t.takeUnless(false) }
+
+// recent spends at most a tenth of the time on a file that stays damaged, since anyone can have it called.
+func (t *censusTaker) recent() census { return t.takeUnless(true) }
+
+func (t *censusTaker) takeUnless(resting bool) census {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if began := time.Now(); t.next.IsZero() || t.last.err != nil && (!resting || began.After(t.next)) {
+		t.last = takeCensus(t.options)
+		t.next = began.Add(10 * time.Since(began))
 	}
+	return t.last
 }
 
 func takeCensus(options Options) (c census) {

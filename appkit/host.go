@@ -92,7 +92,7 @@ type Host struct {
 	founders  func() map[Address]bool // or nil
 	schema    []byte                  // or nil
 	trials    trials
-	census    func() census          // or nil
+	census    *censusTaker           // or nil
 	table     atomic.Pointer[[]byte] // that the last execution has taught its [forecast]
 	// inSpareTime runs what is done for other copies. [Serve] gives that a low priority.
 	inSpareTime func(work func())
@@ -116,6 +116,9 @@ func Open(app App, options Options) (*Host, error) {
 		return nil, errors.New("the number of heights to keep is negative")
 	case options.Reads < 0:
 		return nil, errors.New("the time for which heights can be read is negative")
+	}
+	if options.Genesis.Format >= genesis.Format3 { // No earlier kit reads such a genesis, and its accounts are distinct.
+		app.KitRules, app.Recount = 1, nil
 	}
 	h := &Host{
 		app:         app,
@@ -178,8 +181,8 @@ func Open(app App, options Options) (*Host, error) {
 		return nil, errors.Join(err, h.Close())
 	}
 	if app.Recount != nil {
-		h.census = keepCensus(options)
-		if err := h.census().err; err != nil {
+		h.census = &censusTaker{options: options}
+		if err := h.census.take().err; err != nil {
 			h.log.Warn("this copy cannot run newer rules without the genesis accounts: copy the file from another node", "from_rules", app.KitRules, "error", err)
 		}
 	}
@@ -210,6 +213,10 @@ func (h *Host) Info(context.Context) (protocol.Info, error) {
 	info.RulesFrom, info.Usage.Limit = h.rulesFrom, uint64(h.limit)
 	if info.OldestRules, info.NewestRules = h.app.OldestRules, h.app.newestRules(); h.schema != nil {
 		info.Schema = format.Sum(h.schema)
+	}
+	// So the council is not advised to pass rules that this copy cannot run.
+	if h.census != nil && h.app.KitRules > max(1, h.app.OldestRules) && h.census.recent().err != nil {
+		info.NewestRules, info.Schema = h.app.KitRules-1, format.Hash{}
 	}
 	return info, err
 }

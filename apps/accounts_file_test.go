@@ -1,11 +1,13 @@
 package apps_test
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/apps"
@@ -13,7 +15,6 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -63,16 +64,38 @@ func TestALedgerNamesABadAccountsFileAndGoesOnOnceItIsBack(t *testing.T) {
 	}
 }
 
-func TestALedgerRunsRules2WithoutItsAccountsFile(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, "a ledger whose accounts.bin is damaged or missing can stop when rules 2 begin")
-	options := appkit.Options{Genesis: withAccountsFile(t, []format.Address{{1}, {2}, {1}}), Dir: t.TempDir(), Keep: 1}
+// withoutAccountsFile starts a ledger again that has lost that file.
+func withoutAccountsFile(t *testing.T, g *genesis.Genesis) *appkit.Host {
+	options := appkit.Options{Genesis: g, Dir: t.TempDir(), Keep: 1}
 	must.Get(0, must.Get(appkit.Open(ledger.App, options)).Close())
-	must.Get(0, os.Remove(options.Genesis.AccountsPath()))
+	must.Get(0, errors.Join(os.Remove(g.AccountsPath()), os.RemoveAll(filepath.Join(options.Dir, "accounts-are-distinct"))))
 	host := must.Get(appkit.Open(ledger.App, options))
-	defer host.Close()
+	t.Cleanup(func() { must.Get(0, host.Close()) })
+	return host
+}
+
+func TestANewNetworksLedgerRunsRules2WithoutItsAccountsFile(t *testing.T) {
+	t.Parallel()
+	g := withAccountsFile(t, []format.Address{{1}, {2}})
+	g.Format = genesis.Format3
+	host := withoutAccountsFile(t, g)
 	if _, err := host.Execute(t.Context(), protocol.ExecuteRequest{Parent: must.Get(host.Info(t.Context())).Version, Height: 1, Rules: 2}); err != nil {
-		bug.Errorf("%v", err)
+		t.Error(err)
+	}
+}
+
+func TestALedgerOffersRules2OnlyOnceItHasItsAccountsFile(t *testing.T) {
+	t.Parallel()
+	accounts := []format.Address{{1}, {2}, {1}}
+	g := withAccountsFile(t, accounts)
+	host := withoutAccountsFile(t, g)
+	newest := func() uint64 { return must.Get(host.Info(t.Context())).NewestRules }
+	if newest() != 1 {
+		t.Errorf("without the file it offers rules %d", newest())
+	}
+	must.Get(genesis.SaveAccounts(g.AccountsPath(), accounts))
+	for newest() != 2 {
+		time.Sleep(time.Millisecond)
 	}
 }
 

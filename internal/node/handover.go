@@ -73,6 +73,7 @@ func (n *node) addHandover(executor *execute.Executor) {
 		}
 		return nil
 	})
+	n.addAccounts()
 	n.add("links", links.Follower{
 		Store: n.links, Height: executor.Height, Patience: time.Second + 2*n.genesis.BlockInterval.Duration, Lag: n.genesis.MaxLag(),
 		Sources: n.linkSources, Learn: n.consensus.Learn,

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/internal/app/abci"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/consensus/engine"
+	"tidewater.example/megablock/internal/node/accounts"
 )
 
 // awaitLaunch holds a chain that has not begun until the time of its genesis. It reads the clock
@@ -66,6 +67,18 @@ func (n *node) vetGenesis(chain engine.Chain) engine.Chain {
 		vetted.passed.Store(true)
 	}()
 	return vetted
+}
+
+// addAccounts keeps the file of accounts whole on a chain that an earlier release founded. A later one needs it only to build a first state.
+func (n *node) addAccounts() {
+	if n.genesis.Format < genesis.Format3 {
+		accounts.Serve(n.genesis, n.network)
+		n.add("accounts", func(ctx context.Context) error {
+			accounts.Mend(ctx, n.genesis, n.linkSources, n.log)
+			<-ctx.Done()
+			return nil
+		})
+	}
 }
 
 // runsAdapter reports whether a command has 'megablock abci' in it.

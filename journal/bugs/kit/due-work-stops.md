@@ -16,4 +16,6 @@ An argument of `due` that bounds the steps has the same fault: old programs reje
 
 To stop a leg before it passes its allowance does not mend apps-1, since one step alone may add more than is free. The leg that adds a task can pay for its room instead, by `Leg.Prepay`. The state's limit still binds the steps.
 
+On a network with a genesis of format 3 every program has that behaviour, since no earlier kit runs there: `TestDueWorkOfAProgramWithoutKitRulesMakesStepsOnANewNetwork`. An old network's program without `App.KitRules` still stops: `TestDueWorkOfAProgramWithoutKitRulesMakesStepsUnderItsNextRulesOnAnOldNetwork` is expected to fail.
+
 **Cost.** A leg now uses about 60% of its meter for steps, where it used 80%.
