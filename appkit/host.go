@@ -77,6 +77,7 @@ type Options struct {
 	Logger *slog.Logger
 
 	halt func(error) // see [store.Options]
+	disk vfs.FS      // has Dir, if not the plain one
 }
 
 // A Host is an application with its state, in this process. Its methods are
@@ -140,7 +141,7 @@ func Open(app App, options Options) (*Host, error) {
 			h.log.Warn("a large task, or a price on room, can stop this program's due work: have its author set App.KitRules")
 		}
 	}
-	fs, dir := vfs.Default, options.Dir
+	fs, dir := cmp.Or(options.disk, vfs.Default), options.Dir
 	if dir == "" {
 		fs, dir = vfs.NewMem(), app.Name
 	}

@@ -137,11 +137,12 @@ func loadOrMakeKey(path string) (ed25519.PrivateKey, error) {
 func Serve(ctx context.Context, app App, options Options) (err error) {
 	start := time.Now()
 	if options.Dir != "" { // It may have been moved or copied there just now.
-		release, err := durable.Claim(options.Dir)
+		inventory, release, err := durable.Claim(options.Dir)
 		if err != nil {
 			return err
 		}
 		defer release()
+		options.disk = inventory.FS()
 	}
 	host, err := Open(app, options)
 	if err != nil {

@@ -41,11 +41,12 @@ and are replaced in its arguments. Its output goes to abci.log in the applicatio
 			if !isUnix || options.Name == "" || options.Dir == "" || genesisFile == "" {
 				return errors.New("outside a node, give --name, --genesis, --dir and --listen unix:PATH")
 			}
-			release, err := durable.Claim(options.Dir) // It may have been moved or copied there just now.
+			inventory, release, err := durable.Claim(options.Dir) // It may have been moved or copied there just now.
 			if err != nil {
 				return err
 			}
 			defer release()
+			options.Inventory = inventory
 			if options.Genesis, err = genesis.Load(genesisFile); err != nil {
 				return err
 			}

@@ -103,7 +103,9 @@ func (f file) resolve(trees []file) (link, elsewhere string, err error) {
 
 // syncFiles makes a directory's content survive a power loss. Nothing may be changing it,
 // since a file that has changed is written again.
-func syncFiles(dir string) error { return syncEach(dir, durable.SyncPath) }
+func syncFiles(inventory *durable.Inventory, dir string) error {
+	return syncEach(dir, inventory.SyncFile)
+}
 
 func syncEach(dir string, sync func(path string) error) error {
 	files, err := listFiles(dir)
@@ -183,7 +185,7 @@ func checkRoom(from, at string) error {
 }
 
 // copyFiles makes a synced copy of a directory, which shares nothing with it.
-func copyFiles(from, to string) error {
+func copyFiles(inventory *durable.Inventory, from, to string) error {
 	files, err := listFiles(from)
 	if err != nil {
 		return err
@@ -193,7 +195,7 @@ func copyFiles(from, to string) error {
 			return err
 		}
 	}
-	return syncEach(to, durable.SyncOwn)
+	return syncEach(to, inventory.SyncOwn)
 }
 
 func (f file) copyTo(path string) error {

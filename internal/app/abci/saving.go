@@ -137,7 +137,7 @@ func (a *Adapter) restart(s *types.Snapshot) error {
 			return err
 		}
 	}
-	synced := syncFiles(a.stateDir())
+	synced := syncFiles(a.config.Inventory, a.stateDir())
 	if s == nil {
 		if err := a.beginCopy(); err != nil {
 			return err
@@ -212,7 +212,7 @@ func (a *Adapter) findCopies() error {
 func (a *Adapter) beginCopy() error {
 	err := checkRoom(a.stateDir(), a.config.Dir)
 	if err == nil {
-		err = copyFiles(a.stateDir(), a.unfinishedCopyDir())
+		err = copyFiles(a.config.Inventory, a.stateDir(), a.unfinishedCopyDir())
 	}
 	if err == nil {
 		return nil

@@ -17,6 +17,7 @@ import (
 	"github.com/cometbft/cometbft/abci/types"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/durable"
 	"tidewater.example/megablock/internal/base/slowtest"
 )
 
@@ -364,7 +365,7 @@ func TestACopySharesNothingWithTheFiles(t *testing.T) {
 		}
 	}
 	write("old")
-	check(t, copyFiles(from, to))
+	check(t, copyFiles(new(durable.Inventory), from, to))
 	write("new")
 	for _, name := range []string{"v2/a", "current/a", "disk/b", "disk/loop/b", "disk/back/v2/a", "disk/parent/c", "file"} {
 		if content, err := os.ReadFile(filepath.Join(to, name)); string(content) != "old" {
@@ -383,7 +384,7 @@ func TestAnAdapterSyncsWhatItsApplicationHasWrittenWhenItCloses(t *testing.T) {
 	var synced bool
 	config.syncState = func(dir string) error {
 		synced = exists(filepath.Join(dir, "last words"))
-		return syncFiles(dir)
+		return syncFiles(new(durable.Inventory), dir)
 	}
 	r := open(t, config)
 	r.advance(2)
@@ -398,5 +399,5 @@ func TestAnAdapterSyncsWhatItsApplicationHasWrittenWhenItCloses(t *testing.T) {
 func TestAnApplicationsFilesAreSyncedAsTheNodesOwnAre(t *testing.T) {
 	dir := t.TempDir()
 	check(t, os.Symlink("/proc/version", filepath.Join(dir, "unsyncable")))
-	check(t, syncFiles(dir))
+	check(t, syncFiles(new(durable.Inventory), dir))
 }

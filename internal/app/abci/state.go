@@ -264,7 +264,7 @@ func (a *Adapter) buildAnew(start int64, build func() error) (err error) {
 		}
 	}()
 	if start != 0 {
-		if err := copyFiles(a.copyDir(start), a.stateDir()); err != nil {
+		if err := copyFiles(a.config.Inventory, a.copyDir(start), a.stateDir()); err != nil {
 			return err
 		}
 	}

@@ -36,3 +36,19 @@ A file that some process has open for writing is left alone. `TestAMovedFileIsSa
 
 It costs one write of what is cached: at the first start after the upgrade or a move, and at each planned restart of an ABCI application. That was not measured.
 It cannot save pages that the kernel has already dropped, since no copy is left. It also passes over a file system without extended attributes, and a plain `cp` into a directory that is marked.
+
+**Those two gaps are closed by one rule,** in place of the attribute and the times of birth: a file is written again unless an inventory lists it in its present state.
+The file `inventory` has 8 bytes for each, a hash of its inode, size, and times of modification and change. No program can set the last, so a backup that is copied over its original counts too.
+A file is listed once it has been written again, or when the store that wrote it closes it. An inventory that is lost, old or copied only has more written again.
+
+A start of the real program showed it, on ext4 over a loop device whose writes failed: after a plain `cp` into `data/history` and a `sync` that met the error, the file was wrong at the next mount before this change, and right with it.
+
+- To write all that is cached at every start needs no list, but makes each restart as long as the cache is large.
+- A time up to which the owner ran needs a heartbeat, and would vouch for what is copied in meanwhile.
+- A list in the machine's memory is lost with a container, whose every restart would then be a long one.
+
+It costs one write of the cached part of the files that were open at a kill, of `data/engine`, and of all files after a `chown` or `chmod`. The index of histories is only synced, since it has checksums and can be made again.
+`TestAPlainCopyIntoAUsedDirectoryIsWrittenAgain`, `TestOnlyFilesThatCameFromElsewhereAreWrittenAgain` (also on a file system without attributes) and `TestAnInventoryForgetsFilesThatAreGone` show it.
+
+**A note of a cut-off sync could have a file written under its writer,** as a reader of the code suspected. The note went by the inode alone, so a later file could inherit it. It now has the time of birth too,
+and a file that some process has open for writing keeps its note for a later start: `TestAFileWhoseSyncWasCutOffIsNotWrittenUnderItsWriter`. A file system without leases cannot tell of a writer, and there only the directory's lock keeps one out.
