@@ -1,8 +1,8 @@
 package activity
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/rules/order"
@@ -193,13 +193,16 @@ func (x *Index) fromBatch(height format.Height, number int, id format.ID) (*form
 	if number >= len(digests) {
 		return nil, errDamaged
 	}
-	entry, err := x.history.Logs().Get(digests[number])
-	if err != nil {
-		_, why := x.history.Batches(height) // which tells pruning from damage
-		return nil, errors.Join(why, err)
+	var tx *format.Tx
+	if entry, err := x.history.Logs().Get(digests[number]); err == nil {
+		tx = format.TxInBatch(entry.Bytes, id)
+	} else if batches, err := x.history.Batches(height); err != nil { // It tells pruning from damage, and may have them in memory.
+		return nil, err
+	} else if i := slices.IndexFunc(batches[number].Txs, func(tx *format.Tx) bool { return tx.ID == id }); i >= 0 {
+		tx = batches[number].Txs[i]
 	}
-	if tx := format.TxInBatch(entry.Bytes, id); tx != nil {
-		return tx, nil
+	if tx == nil {
+		return nil, errDamaged
 	}
-	return nil, errDamaged
+	return tx, nil
 }

@@ -7,14 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
-	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"sort"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -169,10 +168,10 @@ func (r *run) write(dir string) error {
 func (r *run) read(file *os.File, b []byte, page int, at int64) error {
 	size := len(b) - crc32.Size
 	_, err := file.ReadAt(b, at)
-	if errors.Is(err, io.EOF) || err == nil && binary.LittleEndian.Uint32(b[size:]) != r.checksum(page, b[:size]) {
+	if err != nil || binary.LittleEndian.Uint32(b[size:]) != r.checksum(page, b[:size]) {
 		return errDamaged
 	}
-	return err
+	return nil
 }
 
 // around returns the range of a file's postings whose keys have the same top bits as a key.
@@ -232,10 +231,10 @@ func (s span) inBucket(bucket []posting) (found []posting) {
 // inFile is [span.inBucket] for a run that is a file.
 func (s span) inFile(dir string, r *run) (found []posting, _ error) {
 	file, err := os.Open(r.path(dir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, errDamaged
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		return nil, err // That is no fault of the file's.
 	} else if err != nil {
-		return nil, err
+		return nil, errDamaged
 	}
 	defer file.Close()
 	pages := pageReader{file: file, run: r, number: -1}
