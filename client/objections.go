@@ -9,7 +9,7 @@ import (
 // objections are the refusals of one read that blame the request, one for each endpoint.
 type objections struct {
 	router *router
-	pruned *Error // the latest that says so
+	pruned *Error // the one that says so and names the lowest height
 	prunes int    // how many do
 	others []objection
 }
@@ -22,7 +22,9 @@ type objection struct {
 // add records a refusal, and reports whether that one is now certain.
 func (o *objections) add(endpoint int, refusal *Error) bool {
 	if refusal.Code == apiv1.ErrorCode_ERROR_CODE_PRUNED {
-		o.pruned = refusal
+		if o.pruned == nil || refusal.Oldest <= o.pruned.Oldest {
+			o.pruned = refusal
+		}
 		o.prunes++
 		return false
 	}

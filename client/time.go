@@ -95,17 +95,24 @@ func searchTime(moment int64, interval time.Duration, at func(format.Height) (*f
 }
 
 // searchBelowGaps looks for a moment from the first height up, since what was pruned may have been only a gap in an archive.
+// A node that refuses a height names the next that it has.
 func searchBelowGaps(moment int64, top format.Height, pruned error, at func(format.Height) (*format.Manifest, error)) (format.Height, error) {
 	// The time of before is not after the moment. That of after is, if it is kept.
 	before, after, kept := format.Height(0), top, true
 	for probe := format.Height(1); before+1 < after; probe = before + (after-before)/2 {
-		switch m, err := at(probe); {
+		m, err := at(probe)
+		refusal, _ := errors.AsType[*Error](err)
+		inGap := hasCode(err, apiv1.ErrorCode_ERROR_CODE_PRUNED)
+		if inGap && probe < refusal.Oldest && refusal.Oldest < after {
+			m, err = at(refusal.Oldest)
+		}
+		switch {
 		case hasCode(err, apiv1.ErrorCode_ERROR_CODE_PRUNED), err == nil && m.Time > moment:
-			after, kept = probe, err == nil
+			after, kept = probe, !inGap
 		case err != nil:
 			return 0, err
 		default:
-			before = probe
+			before = m.Height
 		}
 	}
 	if before == 0 || !kept {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/history/heights"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -76,14 +76,27 @@ func TestTheSearchForATimePassesAnArchivesGap(t *testing.T) {
 }
 
 func TestTheSearchForATimeFindsAStretchBetweenTwoGaps(t *testing.T) {
-	bug := knownbug.Expect(t, "a time between two gaps of an archive is called pruned")
-	_, err := searchTime(20_501, 250*time.Millisecond, func(height format.Height) (*format.Manifest, error) {
-		if height = cmp.Or(height, 1000); height < 200 || height > 210 && height < 900 {
-			return nil, &Error{Code: apiv1.ErrorCode_ERROR_CODE_PRUNED, Oldest: 900}
+	kept := heights.Above(199, 210).Plus(heights.Above(300, 302)).Plus(heights.Above(700, 750)).Plus(heights.From(900))
+	at := func(height format.Height) (*format.Manifest, error) {
+		if height = cmp.Or(height, 1000); !kept.Has(height) {
+			return nil, &Error{Code: apiv1.ErrorCode_ERROR_CODE_PRUNED, Oldest: kept.Within(heights.From(height))[0].Base + 1}
 		}
 		return &format.Manifest{Height: height, Time: 100 * int64(height)}, nil
-	})
-	if err != nil {
-		bug.Errorf("height 205 is kept, and was not found")
+	}
+	for want := format.Height(1); want < 1000; want++ {
+		got, err := searchTime(100*int64(want)+1, 250*time.Millisecond, at)
+		if known := kept.Has(want) && kept.Has(want+1); known == hasCode(err, apiv1.ErrorCode_ERROR_CODE_PRUNED) || known && got != want {
+			t.Fatalf("it finds height %d for %d: %v", got, want, err)
+		}
+	}
+}
+
+func TestOfSeveralNodesThatHavePrunedAHeightTheOneWithTheNextIsReported(t *testing.T) {
+	var o objections
+	for endpoint, oldest := range []format.Height{900, 200, 800} {
+		o.add(endpoint, &Error{Code: apiv1.ErrorCode_ERROR_CODE_PRUNED, Oldest: oldest})
+	}
+	if o.pruned.Oldest != 200 {
+		t.Errorf("it names height %d", o.pruned.Oldest)
 	}
 }

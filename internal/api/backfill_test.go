@@ -2,13 +2,14 @@ package api_test
 
 import (
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history/heights"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
@@ -46,9 +47,8 @@ func TestOnlyALoadBalancersCheckPassesDuringABackfill(t *testing.T) {
 	}
 }
 
-func TestAStreamCallsNoReceiptPrunedThatIsBeingFetched(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, "a stream calls a receipt pruned that its node is fetching")
+// afterASnapshot returns a node that seeks every height, and a transaction that one of those may have settled.
+func afterASnapshot(t *testing.T) (*apitest.Chain, *apitest.Node, *format.Tx) {
 	chain := apitest.NewChain(t, 1)
 	tx := chain.Sign(0, 2, sink)
 	for range 2 * apitest.Window {
@@ -57,12 +57,57 @@ func TestAStreamCallsNoReceiptPrunedThatIsBeingFetched(t *testing.T) {
 	chain.Restore()
 	node := chain.Serve(0, nil)
 	node.Set(apitest.Health{Sought: heights.Above(0, chain.Height())})
+	return chain, node, tx
+}
+
+// A stream looks its old transactions up in order. So once it has told of the second, it has passed the first.
+func TestAStreamCallsNoReceiptPrunedThatIsBeingFetched(t *testing.T) {
+	t.Parallel()
+	chain, node, tx := afterASnapshot(t)
+	node.Set(apitest.Health{Sought: heights.Only(1)})
+	unsought := chain.Sign(1, apitest.Window+2, sink)
 	s := openStream(t, chain, node)
-	s.send(tx.Bytes)
-	must.Do(s.CloseRequest())
-	for reply, err := s.Receive(); err == nil; reply, err = s.Receive() {
-		if len(reply.GetPruned()) > 0 {
-			bug.Errorf("it seeks every height, and says pruned")
+	s.send(tx.Bytes, unsought.Bytes)
+	for _, want := range []format.ID{unsought.ID, tx.ID} {
+		var told [][]byte
+		for len(told) == 0 {
+			reply := must.Get(s.Receive())
+			told = slices.Concat(reply.GetPruned(), reply.GetLapsed())
+		}
+		if len(told) != 1 || format.ID(told[0]) != want {
+			t.Fatalf("it tells of %x, and not of %s alone", told, want)
+		}
+		node.Set(apitest.Health{})
+	}
+}
+
+func TestThePageCallsNothingPrunedThatIsBeingFetched(t *testing.T) {
+	t.Parallel()
+	_, node, tx := afterASnapshot(t)
+	for _, path := range []string{"/page/transactions/" + tx.ID.String(), "/page/heights/2"} {
+		if code, text := fetch(node, path); code != http.StatusServiceUnavailable || !strings.Contains(text, "still fetching") {
+			t.Errorf("%s gave %d, %s", path, code, text)
+		}
+	}
+	node.Set(apitest.Health{})
+	if code, text := fetch(node, "/page/transactions/"+tx.ID.String()); code != http.StatusOK || !strings.Contains(text, "pruned") {
+		t.Errorf("once it seeks nothing, it gave %d, %s", code, text)
+	}
+}
+
+func TestAHeightInAGapIsRefusedWithTheNextThatIsKept(t *testing.T) {
+	t.Parallel()
+	chain := apitest.NewChain(t, 1)
+	var resumes []format.Height
+	for range 2 {
+		chain.LeaveGap(3 * apitest.Window)
+		resumes = append(resumes, chain.Commit(apitest.Plan{}))
+	}
+	node := chain.Serve(0, nil)
+	for _, want := range resumes {
+		_, err := node.Service.GetRoots(t.Context(), connect.NewRequest(&apiv1.GetRootsRequest{Height: uint64(want - 2*apitest.Window)}))
+		if got := refusalIn(t, err); got.GetOldestHeight() != uint64(want) {
+			t.Errorf("below height %d it says %v", want, got)
 		}
 	}
 }

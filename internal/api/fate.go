@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -78,9 +79,9 @@ func (s *Server) lookUpInTurn(ctx context.Context, id format.ID, prove bool) (hi
 }
 
 // resolve looks up a watched transaction, and tells its watchers if that is the
-// end of it.
-func (s *Server) resolve(id format.ID) error {
-	f, err := s.history.Lookup(id)
+// end of it. After [errFetchingPast] it must be looked up again.
+func (s *Server) resolve(id format.ID, sought func() heights.Set) error {
+	f, err := s.lookUp(id, sought)
 	if err != nil {
 		return err
 	}
@@ -107,11 +108,12 @@ func (s *Server) sweep(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
+		sought := sync.OnceValue(s.config.Catchup.Sought)
 		for _, id := range s.watches.sweep(s.height(), round%fullSweep == 0) {
 			if ctx.Err() != nil {
 				return
 			}
-			if err := s.resolve(id); err != nil {
+			if err := s.resolve(id, sought); err != nil && !errors.Is(err, errFetchingPast) {
 				s.faultLog.Do(func() { s.log.Error("cannot look up a watched transaction", "id", id, "error", err) })
 			}
 		}

@@ -116,6 +116,12 @@ func (s *Server) regains(height format.Height) bool {
 	return sought.Has(height) || sought.Top().Last > height && s.history.Keeps(height) || s.history.Oldest() <= height
 }
 
+// isFetching reports whether a read has failed only for heights that the node has yet to fetch.
+func (s *Server) isFetching(err error) bool {
+	pruned, ok := errors.AsType[*history.PrunedError](err)
+	return ok && s.regains(pruned.Height) || errors.Is(err, errFetchingPast)
+}
+
 // certificateFor returns the certificate of the height that answers a request.
 func (s *Server) certificateFor(ctx context.Context, request *apiv1.GetRootsRequest) (c *certificate.Certificate, err error) {
 	height, exact, err := s.wanted(request)
@@ -123,7 +129,7 @@ func (s *Server) certificateFor(ctx context.Context, request *apiv1.GetRootsRequ
 		return nil, err
 	}
 	if oldest := s.oldest(); exact && height < oldest && !s.history.Keeps(height) && !request.GetOfSegment() {
-		return nil, prunedBelow(oldest)
+		return nil, prunedBelow(min(oldest, s.history.NextKept(height)))
 	}
 	err = s.awaitHistory(ctx, height, time.Now().Add(maxHeightWait), polling, func() (err error) {
 		if !exact {

@@ -153,9 +153,10 @@ func (s *Server) refusalFor(err error) refusal {
 		}
 		return refuse(apiv1.ErrorCode_ERROR_CODE_UNKNOWN_APPLICATION, "%s", turned.Outcome.Reason)
 	}
-	if pruned, ok := errors.AsType[*history.PrunedError](err); ok && s.regains(pruned.Height) {
+	if s.isFetching(err) {
 		return errFetchingPast // PRUNED would end whatever follows this node.
-	} else if ok {
+	}
+	if pruned, ok := errors.AsType[*history.PrunedError](err); ok {
 		return prunedBelow(pruned.Oldest)
 	}
 	switch {

@@ -110,6 +110,11 @@ func (s *Store) Complete() heights.Set {
 	return held.blocks().Minus(held.lacking)
 }
 
+// NextKept returns the first height from a given one on that the store [Store.Keeps].
+func (s *Store) NextKept(height format.Height) format.Height {
+	return s.held().blocks().Within(heights.From(height))[0].Base + 1
+}
+
 // Reopen makes a gap of what has been pruned, if an application at a height needs that
 // to replay. The next pruning closes it again.
 func (s *Store) Reopen(height format.Height) error {

@@ -301,12 +301,28 @@ func (c *Chain) SettleBacklog() (height format.Height, singles int) {
 // Restore gives the chain the history of a node that has just installed a snapshot of the
 // last height, at which no work may wait. Only nodes that are served afterwards have it.
 func (c *Chain) Restore() {
+	snapshot := c.snapshot()
+	c.openHistory()
+	check(c.History.Install(snapshot))
+}
+
+// LeaveGap adds heights that history skips by a snapshot.
+func (c *Chain) LeaveGap(heights int) {
+	log, store := c.log, c.History
+	c.Restore()
+	for range heights {
+		c.Commit(Plan{})
+	}
+	check(store.Install(c.snapshot()))
+	c.log, c.History = log, store
+}
+
+func (c *Chain) snapshot() history.Snapshot {
 	snapshot := history.Snapshot{}
 	for height := c.Height(); height > 0 && len(snapshot) < Window; height-- {
 		snapshot[height] = history.Past{Certificate: must.Get(c.History.Certificate(height)), Record: must.Get(c.History.Record(height))}
 	}
-	c.openHistory()
-	check(c.History.Install(snapshot))
+	return snapshot
 }
 
 // Prune drops all the history that the store will let go of.

@@ -93,7 +93,7 @@ func (p *page) transaction(r *http.Request) (t transaction, err error) {
 		return t, err
 	}
 	stale := p.Current()
-	fate, err := p.History.Lookup(id)
+	fate, err := p.Lookup(id)
 	if err == nil && stale != nil && fate.State.MayChange() {
 		return t, staleError{stale}
 	}

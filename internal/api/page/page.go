@@ -52,6 +52,9 @@ type Config struct {
 	History *history.Store
 	// Current returns why the node's newest state may not be the network's, or nil.
 	Current func() error
+	// Lookup returns a transaction's fate, and IsFetching whether a read has failed only for heights that are on their way.
+	Lookup     func(format.ID) (history.Fate, error)
+	IsFetching func(error) bool
 	// SchemaOf returns an application's schema, or nil.
 	SchemaOf func(application string) *schema.Schema
 	Latency  prometheus.Histogram // seconds from admission to receipt
@@ -138,6 +141,8 @@ func (p *page) explain(err error) (status int, message string) {
 	switch {
 	case errors.Is(err, format.ErrMalformed):
 		return http.StatusBadRequest, err.Error()
+	case p.IsFetching(err):
+		return http.StatusServiceUnavailable, "this node has skipped heights, and is still fetching them"
 	case errors.Is(err, history.ErrNotYet), isPruned(err):
 		return http.StatusNotFound, err.Error()
 	case errors.Is(err, errBusy), errors.As(err, new(staleError)):

@@ -57,6 +57,7 @@ func start(t testing.TB, g *genesis.Genesis) *fixture {
 	})
 	config := Config{
 		Genesis: g, History: store, Logger: slog.Default(), Current: func() error { return nil },
+		Lookup: store.Lookup, IsFetching: func(error) bool { return false },
 		SchemaOf: func(string) *schema.Schema { return nil },
 		Latency:  prometheus.NewHistogram(prometheus.HistogramOpts{Name: "latency", Buckets: []float64{0.5, 1}}),
 	}
