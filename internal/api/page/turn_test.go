@@ -14,7 +14,7 @@ func TestAFloodOfViewsGetsAQuarterOfOneCore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const work = 100 * time.Millisecond
 		var views atomic.Int64
-		handler := answer(&page{turn: make(chan struct{}, 1)}, func(*http.Request) (int64, error) {
+		handler := answer(&page{Config: Config{IsFetching: func(error) bool { return false }}, turn: make(chan struct{}, 1)}, func(*http.Request) (int64, error) {
 			time.Sleep(work)
 			return views.Add(1), nil
 		})
