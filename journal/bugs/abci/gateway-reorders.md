@@ -16,8 +16,7 @@ One that overtakes the very first is still refused, unpublished, as CheckTx woul
 
 **Cost.** An account settles one transaction for each receipt's wait, and each transaction costs one more query.
 
-**Still open.** A transaction that is rejected without spending its sequence is public, and may apply in another's envelope (K60). Only hashes in the adapter's certified state could tell the gateway.
-Until then a receipt with code 32 is reported as unknown. `TestARejectedTransactionThatAStrangerHasAppliedIsNotCalledFailed` is expected to fail.
+A transaction that is rejected without spending its sequence is public, and [may apply in another's envelope](gateway-kept-a-rejection.md) (K60).
 
 The gateway also listens only on loopback now, since it reads and spends as its member for any caller (K72).
 

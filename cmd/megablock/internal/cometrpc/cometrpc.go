@@ -41,6 +41,8 @@ const (
 type Network interface {
 	Roots(ctx context.Context, o client.ReadOptions) (*client.Certificate, error)
 	Query(ctx context.Context, q client.Query, o client.ReadOptions) (*client.Answer, error)
+	Sync(ctx context.Context) (format.Height, error)
+	History(ctx context.Context, q client.HistoryQuery, o client.ReadOptions) (*client.HistoryPage, error)
 	SubmitSigned(ctx context.Context, tx *format.Tx) (*client.Receipt, error)
 	Lookup(ctx context.Context, id format.ID, o client.ReadOptions) (*client.Fate, error)
 }
@@ -171,7 +173,7 @@ func (g *gateway) settle(ctx context.Context, tx types.Tx) (*results.ResultTx, e
 	defer cancel()
 	select {
 	case <-d.done:
-		return d.result, d.err
+		return g.fate(ctx, d, false)
 	case <-ctx.Done():
 		return nil, d.unsettled()
 	}
@@ -199,11 +201,17 @@ func (g *gateway) commit(c *rpc.Context, tx types.Tx) (*results.ResultBroadcastT
 	return committed, nil
 }
 
-func (g *gateway) lookUp(_ *rpc.Context, hash []byte, prove bool) (*results.ResultTx, error) {
+func (g *gateway) lookUp(c *rpc.Context, hash []byte, prove bool) (*results.ResultTx, error) {
 	if prove {
 		return nil, errNoProofs
 	}
-	return g.outbox.result(hash)
+	d, err := g.outbox.finished(hash)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), g.Timeout)
+	defer cancel()
+	return g.fate(ctx, d, true)
 }
 
 var byHash = regexp.MustCompile(`^\s*tx\.hash\s*=\s*'([[:xdigit:]]{64})'\s*$`)

@@ -2,7 +2,9 @@ package cometrpc
 
 import (
 	"slices"
+	"strings"
 
+	abcitypes "github.com/cometbft/cometbft/abci/types"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"tidewater.example/megablock/format"
@@ -17,9 +19,26 @@ const (
 
 	simulatePath      = "/app/simulate"
 	sdkCodespace      = "sdk"
+	codeNoFunds       = 5
+	codeNoAccount     = 9
 	codeTimeoutHeight = 30
 	codeWrongSequence = 32
 )
+
+// tookSequence reports whether a simulation got as far as the messages, and so past the check of the sequence.
+func tookSequence(simulated *abcitypes.ResponseQuery) bool {
+	return simulated.IsOK() || strings.Contains(simulated.Log, "failed to execute message")
+}
+
+// sdkRefusals are the SDK's words for what fails before the sequence is spent, and may succeed later.
+// Each module has such codes of its own, and no node passes the codespace on.
+var sdkRefusals = map[uint32]string{codeNoFunds: "insufficient funds", codeNoAccount: "unknown address", codeWrongSequence: "account sequence mismatch"}
+
+// mayApplyLater reports whether a simulation that has not taken the sequence has failed for such a reason.
+func mayApplyLater(simulated *abcitypes.ResponseQuery) bool {
+	words, known := sdkRefusals[simulated.Code]
+	return known && strings.Contains(simulated.Log, words)
+}
 
 // terms are what a transaction asks of its delivery. They are zero unless it is the Cosmos SDK's.
 type terms struct {

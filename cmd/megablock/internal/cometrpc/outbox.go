@@ -32,11 +32,14 @@ type delivery struct {
 	terms
 	begun   bool                  // guarded by the outbox's lock
 	setback atomic.Pointer[error] // why the last attempt brought no receipt
+	copies  *search
 
 	done chan struct{} // closed when the fields below are set
 	// result has no height if the transaction was refused, and so not sent.
 	result *results.ResultTx
 	err    error
+	// foreseen is whether its simulation gave the code 32 of another module than the SDK's.
+	foreseen bool
 }
 
 // An outbox has the transactions whose fate is awaited, and the results of the latest that ran.
@@ -56,14 +59,16 @@ func newOutbox(send func(*delivery) (*results.ResultTx, error)) *outbox {
 // post returns a transaction's delivery.
 // Bytes that have applied, or still may, are not sent again, or the rejection of their copy would pass for their fate.
 func (o *outbox) post(tx types.Tx) (*delivery, error) {
-	d := &delivery{tx: tx, hash: string(tx.Hash()), terms: termsOf(tx), done: make(chan struct{})}
+	d := &delivery{tx: tx, hash: string(tx.Hash()), terms: termsOf(tx), copies: new(search), done: make(chan struct{})}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if known, pending := o.findLocked(d.hash); pending || known != nil && known.result.TxResult.IsOK() {
+	if known, pending := o.findLocked(d.hash); pending || known != nil && (known.result.TxResult.IsOK() || known.copies.applied.Load() != nil) {
 		if !d.isCosmos { // Without a sequence, the same bytes may be meant to apply again.
 			return nil, errRepeated
 		}
 		return known, nil
+	} else if known != nil {
+		d.copies = known.copies
 	}
 	if len(o.pending) == maxPending {
 		return nil, errFull
@@ -113,8 +118,8 @@ func (o *outbox) findLocked(hash string) (_ *delivery, pending bool) {
 	return d, false
 }
 
-// result fails for a transaction that it does not know, since that may have settled all the same.
-func (o *outbox) result(hash []byte) (*results.ResultTx, error) {
+// finished fails for a transaction that it does not know, since that may have settled all the same.
+func (o *outbox) finished(hash []byte) (*delivery, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	switch d, pending := o.findLocked(string(hash)); {
@@ -123,7 +128,7 @@ func (o *outbox) result(hash []byte) (*results.ResultTx, error) {
 	case d == nil:
 		return nil, fmt.Errorf("the fate of %.32X is %w: this gateway keeps only the last %d transactions that it has sent since it started", hash, errUnknown, keptResults)
 	default:
-		return d.result, nil
+		return d, nil
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 	results "github.com/cometbft/cometbft/rpc/core/types"
-	"github.com/cometbft/cometbft/types"
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
@@ -22,31 +21,21 @@ var errUnknown = errors.New("unknown")
 
 // send returns once the fate of a transaction's envelope is known, however long its caller waits.
 func (g *gateway) send(d *delivery) (*results.ResultTx, error) {
-	tx, t := d.tx, d.terms
-	result := &results.ResultTx{Hash: tx.Hash(), Tx: tx}
-	if refusal, err := g.check(tx, t); err != nil {
+	if refusal, err := g.check(d); err != nil {
 		return nil, fmt.Errorf("the transaction was not sent: %w", err)
 	} else if refusal.IsErr() {
-		result.TxResult = refusal
-		return result, nil
+		return &results.ResultTx{Hash: d.tx.Hash(), Tx: d.tx, TxResult: refusal}, nil
 	}
 	receipt, err := g.deliver(d)
 	if err != nil {
 		return nil, err
 	}
-	result.Height, result.TxResult.Log = int64(receipt.Height), fmt.Sprintf("envelope %s: %s", receipt.ID, receipt.Outcome)
-	if receipt.Outcome.Status != format.Applied {
-		result.TxResult.Code = codeIn(receipt.Outcome.Reason)
-	}
-	if t.isCosmos && result.TxResult.Code == codeWrongSequence {
-		return nil, fmt.Errorf("the fate of %X is %w, since the same bytes may have applied in another envelope than %s", tx.Hash(), errUnknown, result.TxResult.Log)
-	}
-	return result, nil
+	return resultOf(d.tx, receipt), nil
 }
 
-// check stands in for CheckTx. A transaction whose sequence has yet to come must not become public, or anyone could have it applied later.
+// check stands in for CheckTx. A transaction whose sequence or fee has yet to come must not become public, or anyone could have it applied later.
 // One that the application cannot simulate just now is sent all the same.
-func (g *gateway) check(tx types.Tx, t terms) (refusal abcitypes.ExecTxResult, _ error) {
+func (g *gateway) check(d *delivery) (refusal abcitypes.ExecTxResult, _ error) {
 	ctx, cancel := context.WithTimeout(g.life, g.Timeout)
 	defer cancel()
 	refuse := func(code uint32, why string) (abcitypes.ExecTxResult, error) {
@@ -56,15 +45,25 @@ func (g *gateway) check(tx types.Tx, t terms) (refusal abcitypes.ExecTxResult, _
 	if err != nil {
 		return refusal, err
 	}
-	if height := certificate.Manifest.Height; t.lastHeight != 0 && height >= t.lastHeight {
-		return refuse(codeTimeoutHeight, fmt.Sprintf("block height: %d, timeout height: %d", height+1, t.lastHeight))
+	height := certificate.Manifest.Height
+	if d.lastHeight != 0 && height >= d.lastHeight {
+		return refuse(codeTimeoutHeight, fmt.Sprintf("block height: %d, timeout height: %d", height+1, d.lastHeight))
 	}
-	if t.isCosmos {
-		ctx, cancel := context.WithTimeout(ctx, g.Timeout/4)
-		defer cancel()
-		if simulated, err := g.ask(ctx, simulatePath, tx, 0); err == nil && simulated.Code == codeWrongSequence {
-			return refuse(codeWrongSequence, simulated.Log)
-		}
+	d.copies.next.CompareAndSwap(nil, &format.Cursor{Height: height + 1})
+	if !d.isCosmos {
+		return refusal, nil
+	}
+	ctx, cancel = context.WithTimeout(ctx, g.Timeout/4)
+	defer cancel()
+	simulated, err := g.ask(ctx, simulatePath, d.tx, 0)
+	switch {
+	case err != nil:
+	case tookSequence(simulated):
+		d.copies.fresh.Store(true)
+	case mayApplyLater(simulated):
+		return refuse(simulated.Code, simulated.Log)
+	default:
+		d.foreseen = simulated.Code == codeWrongSequence
 	}
 	return refusal, nil
 }

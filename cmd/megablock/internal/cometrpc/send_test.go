@@ -21,7 +21,6 @@ import (
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
@@ -37,6 +36,8 @@ type payment struct {
 	lastHeight format.Height
 	hidesKey   bool
 	memo       string
+	// failsIn is where it gets another module's code 32: in its "message", or in a "decorator" before that.
+	failsIn string
 }
 
 // A chain stands for a network with a Cosmos SDK application, in fake time.
@@ -52,6 +53,9 @@ type chain struct {
 	sequences map[string]int
 	poor      bool // nobody can pay a fee
 	closed    bool // no node admits anything
+	blind     bool // no node simulates
+	pruned    bool // no node has the history
+	history   []client.Entry
 	admitted  map[format.ID]chan *client.Receipt
 	published []payment
 	applied   []payment
@@ -63,7 +67,7 @@ func onChain(t *testing.T, test func(*chain)) {
 		c := &chain{t: t, began: time.Now(), payments: map[string]payment{}, sequences: map[string]int{}, receipts: map[format.ID]*client.Receipt{}}
 		c.delay = func(payment) time.Duration { return 3 * interval }
 		c.admitted = map[format.ID]chan *client.Receipt{}
-		c.gateway = Handler(t.Context(), Config{Network: c, Wrap: c.wrap, Timeout: patience})
+		c.gateway = Handler(t.Context(), Config{Network: c, Application: "cosmos", Wrap: c.wrap, Timeout: patience})
 		test(c)
 	})
 }
@@ -90,11 +94,44 @@ func (c *chain) sign(p payment) types.Tx {
 	return tx
 }
 
-// run is the application. The lock is held.
-func (c *chain) run(p payment) format.Outcome {
+// run settles a payment in a stranger's envelope. The lock is held.
+func (c *chain) run(p payment) {
+	for call, signed := range c.payments {
+		if signed == p {
+			c.settle(must.Get(c.wrap([]byte(call), 0)))
+		}
+	}
+}
+
+// settle runs an envelope. The lock is held.
+func (c *chain) settle(tx *format.Tx) *client.Receipt {
+	receipt := &client.Receipt{Receipt: format.Receipt{ID: tx.ID, Height: c.height() + 1, Outcome: c.execute(c.payments[string(tx.Legs[0].Call)])}}
+	c.history = append(c.history, client.Entry{Receipt: receipt, Tx: tx})
+	return receipt
+}
+
+// Sync takes until the next height, which has the receipts of all that has run.
+func (c *chain) Sync(context.Context) (format.Height, error) {
+	time.Sleep(interval)
+	return c.height(), nil
+}
+
+// History gives a page of one height.
+func (c *chain) History(_ context.Context, q client.HistoryQuery, _ client.ReadOptions) (*client.HistoryPage, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pruned {
+		return nil, &client.Error{Code: apiv1.ErrorCode_ERROR_CODE_PRUNED}
+	}
+	entries := slices.DeleteFunc(slices.Clone(c.history), func(e client.Entry) bool { return e.Height != q.Cursor.Height })
+	return &client.HistoryPage{Entries: entries, Next: format.Cursor{Height: q.Cursor.Height + 1}}, nil
+}
+
+// execute is the application. The lock is held.
+func (c *chain) execute(p payment) format.Outcome {
 	c.published = append(c.published, p)
 	switch {
-	case p.sequence != c.sequences[p.account]:
+	case p.sequence != c.sequences[p.account] || p.failsIn != "":
 		return format.Outcome{Status: format.Rejected, Code: "abci_32", Reason: "the application returned code 32"}
 	case c.poor:
 		return format.Outcome{Status: format.Rejected, Code: "abci_5", Reason: "the application returned code 5"}
@@ -123,7 +160,7 @@ func (c *chain) SubmitSigned(ctx context.Context, tx *format.Tx) (*client.Receip
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			if c.height() <= tx.ID.Expiry() {
-				c.receipts[tx.ID] = &client.Receipt{Receipt: format.Receipt{ID: tx.ID, Height: c.height(), Outcome: c.run(p)}}
+				c.receipts[tx.ID] = c.settle(tx)
 				settled <- c.receipts[tx.ID]
 			}
 		})
@@ -147,8 +184,20 @@ func (c *chain) Roots(context.Context, client.ReadOptions) (*client.Certificate,
 func (c *chain) Query(_ context.Context, q client.Query, _ client.ReadOptions) (*client.Answer, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p := c.payments[strings.TrimPrefix(string(q.Call), "/app/simulate?")]; p.sequence != c.sequences[p.account] {
-		return nil, &client.Error{Code: apiv1.ErrorCode_ERROR_CODE_QUERY_REJECTED, Message: `code 32: "account sequence mismatch"`, Height: c.height()}
+	reject := func(log string) (*client.Answer, error) {
+		return nil, &client.Error{Code: apiv1.ErrorCode_ERROR_CODE_QUERY_REJECTED, Message: log, Height: c.height()}
+	}
+	switch p := c.payments[strings.TrimPrefix(string(q.Call), "/app/simulate?")]; {
+	case c.blind:
+		return nil, client.ErrGaveUp
+	case p.sequence != c.sequences[p.account]:
+		return reject(`code 32: "account sequence mismatch"`)
+	case p.memo == "no fee":
+		return reject(`code 5: "spendable balance 0stake is smaller than 5stake: insufficient funds"`)
+	case p.failsIn == "message":
+		return reject(`code 32: "failed to execute message; message index: 0: no such pool"`)
+	case p.failsIn == "decorator":
+		return reject(`code 32: "no such fee token"`)
 	}
 	return new(client.Answer), nil
 }
@@ -263,6 +312,14 @@ func TestAnEarlySequenceIsNotPublished(t *testing.T) {
 	})
 }
 
+func TestAnUnpaidFeeIsNotPublished(t *testing.T) {
+	onChain(t, func(c *chain) {
+		if c.broadcast(c.sign(payment{account: "alice", memo: "no fee"}), "code 5"); len(c.published) > 0 {
+			t.Error("a payment that has failed is public, and anyone can have it applied once its fee can be paid")
+		}
+	})
+}
+
 func TestBytesThatAppliedInAnotherEnvelopeAreNotCalledFailed(t *testing.T) {
 	onChain(t, func(c *chain) {
 		p := payment{account: "alice"}
@@ -271,8 +328,36 @@ func TestBytesThatAppliedInAnotherEnvelopeAreNotCalledFailed(t *testing.T) {
 			defer c.mu.Unlock()
 			c.run(p)
 		})
-		c.broadcast(c.sign(p), "is unknown")
-		c.lookUp(c.sign(p), "is unknown")
+		c.broadcast(c.sign(p), "code 0")
+		c.lookUp(c.sign(p), "code 0")
+	})
+}
+
+func TestBytesThatMayHaveAppliedBeforeTheirBroadcastAreNotCalledFailed(t *testing.T) {
+	onChain(t, func(c *chain) {
+		p := payment{account: "alice"}
+		tx := c.sign(p)
+		c.run(p)
+		time.Sleep(2 * interval)
+		c.blind = true
+		c.broadcast(tx, "is unknown")
+		c.lookUp(tx, "is unknown")
+
+		c.poor = true // The SDK takes the fee before it looks at the sequence.
+		tx = c.sign(payment{account: "bob"})
+		c.broadcast(tx, "code 5")
+		c.lookUp(tx, "is unknown")
+	})
+}
+
+func TestAnotherModulesCode32IsNoWrongSequence(t *testing.T) {
+	onChain(t, func(c *chain) {
+		for i, where := range []string{"message", "decorator"} {
+			if c.broadcast(c.sign(payment{account: where, failsIn: where}), "code 32"); len(c.published) != i+1 {
+				t.Errorf("one that fails in a %s was refused", where)
+			}
+		}
+		c.lookUp(c.sign(payment{account: "message", failsIn: "message"}), "code 32")
 	})
 }
 
@@ -301,15 +386,20 @@ func TestOnlySoManyTransactionsWait(t *testing.T) {
 }
 
 func TestARejectedTransactionThatAStrangerHasAppliedIsNotCalledFailed(t *testing.T) {
-	bug := knownbug.Expect(t, "comet-rpc reports the rejection of its own envelope after the same bytes have applied in another")
 	onChain(t, func(c *chain) {
 		p := payment{account: "alice"}
 		c.poor = true
 		c.broadcast(c.sign(p), "code 5")
+		c.run(p)
+		c.lookUp(c.sign(p), "code 5")
 		c.poor = false
 		c.run(p)
-		if got := c.call("tx", "hash", c.sign(p).Hash()); got == "code 5" {
-			bug.Errorf("it has applied, and a lookup gives %s", got)
+		c.pruned = true
+		c.lookUp(c.sign(p), "is unknown")
+		c.pruned = false
+		c.lookUp(c.sign(p), "code 0")
+		if c.broadcast(c.sign(p), "code 0"); len(c.published) != 3 {
+			t.Errorf("it was sent again: %v", c.published)
 		}
 	})
 }
