@@ -71,6 +71,9 @@ func gather[T any](ctx context.Context, c *Client, o ReadOptions, do call[T], he
 		next.Reset(pause)
 	}
 	attemptAfter(0)
+	for endpoint := 0; o.everyone && endpoint != none; send(endpoint) {
+		endpoint = e.widen(time.Now())
+	}
 	for {
 		select {
 		case <-c.life.Done():

@@ -34,6 +34,8 @@ type ReadOptions struct {
 	// call runs at a time, and the first has at least the time that is expected.
 	large    bool
 	expected time.Duration
+	// everyone has all endpoints asked at once.
+	everyone bool
 }
 
 // A reading is the heights that one read may be answered from.
@@ -113,14 +115,14 @@ func (c *Client) confirm(ctx context.Context, l *link, height format.Height) err
 // [format.EncodeCall] for either.
 //
 // Only a key's value can be proven. The answer of a named query is computed by
-// code that the client does not have, so it is one node's word.
+// code that the client does not have, so it takes an [Agreement] at one height.
 type Query struct {
 	Application string
 	Key, Call   []byte
-	// Unproven takes one node's word for a key too, for applications that give no
+	// Unproven takes an [Agreement] for a key too, for applications that give no
 	// proofs.
 	//
-	// It is off by default, since one liar can then give any value. Turn it on only for such an application,
+	// It is off by default, since a proof takes one call and trusts no endpoint. Turn it on only for such an application,
 	// as those on ABCI are. See journal/decisions/client-trust.md for what a client believes.
 	Unproven bool
 }
@@ -137,6 +139,9 @@ type Answer struct {
 	// ICS-23 proof that leads to the application's root in it.
 	Certificate *Certificate
 	Proof       []byte
+	// Agreement is who stands behind a Value that is not verified. It is [OfEndpoints] only if the endpoints hold
+	// at most two thirds of the power, or if the height that was asked for is kept only by endpoints that are no validators.
+	Agreement Agreement
 }
 
 // Query reads an application's state.
@@ -148,6 +153,26 @@ func (c *Client) Query(ctx context.Context, q Query, o ReadOptions) (*Answer, er
 	if err != nil {
 		return nil, err
 	}
+	if q.provable() {
+		return ask(ctx, c, o, c.askQuery(q, part, o))
+	}
+	answer, agreement, err := concur(ctx, c, o, func(o ReadOptions) call[hearsay[*Answer]] {
+		return func(ctx context.Context, l *link) (hearsay[*Answer], error) {
+			a, err := c.askQuery(q, part, o)(ctx, l)
+			if err != nil {
+				return hearsay[*Answer]{}, err
+			}
+			return hearsay[*Answer]{a, gist{a.Height, format.Sum(a.Value)}}, nil
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	answer.Agreement = agreement
+	return answer, nil
+}
+
+func (c *Client) askQuery(q Query, part format.Part, o ReadOptions) call[*Answer] {
 	r := c.newReading(o)
 	request := &apiv1.QueryRequest{Application: q.Application, Height: uint64(r.exact), MinHeight: uint64(r.least)}
 	if request.Question = (&apiv1.QueryRequest_Key{Key: q.Key}); len(q.Key) == 0 {
@@ -156,7 +181,7 @@ func (c *Client) Query(ctx context.Context, q Query, o ReadOptions) (*Answer, er
 	if q.provable() {
 		request.Proof = r.proof()
 	}
-	return ask(ctx, c, o, func(ctx context.Context, l *link) (*Answer, error) {
+	return func(ctx context.Context, l *link) (*Answer, error) {
 		response, err := l.service.Query(ctx, connect.NewRequest(request))
 		if err != nil {
 			return nil, err
@@ -166,7 +191,7 @@ func (c *Client) Query(ctx context.Context, q Query, o ReadOptions) (*Answer, er
 			return nil, err
 		}
 		return answer, c.confirm(ctx, l, answer.Height)
-	})
+	}
 }
 
 func (r reading) answer(q Query, part format.Part, reply *apiv1.QueryResponse) (*Answer, error) {
@@ -199,79 +224,4 @@ func nilIfEmpty(b []byte) []byte {
 		return nil
 	}
 	return b
-}
-
-// A Trace is what a transaction would do, by one node's word.
-type Trace struct {
-	Height  format.Height // the state that it ran on
-	Outcome format.Outcome
-	Legs    []LegTrace // the legs that ran, in order
-}
-
-// A LegTrace is what one leg did.
-type LegTrace struct {
-	Application string
-	Purse       format.Purse // after the leg; empty if it was rejected
-	Output      format.Output
-	Writes      []Write
-}
-
-// A Write sets a key, or deletes it if Value is nil.
-type Write struct{ Key, Value []byte }
-
-// DryRun runs a transaction on the newest state, and keeps nothing. The node is
-// sent no signature or seal, so it cannot submit what it was only asked to try.
-func (c *Client) DryRun(ctx context.Context, t Transaction, o ReadOptions) (*Trace, error) {
-	o.Height = 0
-	if err := c.orient(ctx, o); err != nil {
-		return nil, err
-	}
-	tx, err := c.Unsigned(t)
-	if err != nil {
-		return nil, err
-	}
-	r := reading{least: max(o.MinHeight, c.minHeight, c.Height())}
-	request := &apiv1.DryRunRequest{Transaction: tx.Bytes, MinHeight: uint64(r.least)}
-	return ask(ctx, c, o, func(ctx context.Context, l *link) (*Trace, error) {
-		response, err := l.service.DryRun(ctx, connect.NewRequest(request))
-		if err != nil {
-			return nil, err
-		}
-		trace, err := r.trace(response.Msg)
-		if err != nil {
-			return nil, err
-		}
-		return trace, c.confirm(ctx, l, trace.Height)
-	})
-}
-
-func (r reading) trace(reply *apiv1.DryRunResponse) (*Trace, error) {
-	if err := r.check(reply.GetHeight()); err != nil {
-		return nil, err
-	}
-	o := reply.GetOutcome()
-	trace := &Trace{Height: format.Height(reply.GetHeight()), Outcome: format.Outcome{
-		Status: format.Status(o.GetStatus() - apiv1.Outcome_STATUS_APPLIED),
-		Leg:    uint8(o.GetLeg()), Code: o.GetCode(), Reason: o.GetReason(),
-	}}
-	if !trace.Outcome.Valid() {
-		return nil, unverifiable("a malformed outcome")
-	}
-	for _, leg := range reply.GetLegs() {
-		purse, err := format.ParsePurse(leg.GetPurse())
-		if err != nil {
-			return nil, unverifiable("purse: %w", err)
-		}
-		traced := LegTrace{Application: leg.GetApplication(), Purse: purse}
-		if len(leg.GetOutput()) > 0 {
-			if traced.Output, err = format.ParseOutput(leg.GetOutput()); err != nil {
-				return nil, unverifiable("output: %w", err)
-			}
-		}
-		for _, write := range leg.GetWrites() {
-			traced.Writes = append(traced.Writes, Write{Key: write.GetKey(), Value: nilIfEmpty(write.GetValue())})
-		}
-		trace.Legs = append(trace.Legs, traced)
-	}
-	return trace, nil
 }

@@ -287,8 +287,12 @@ func TestANamedQueryIsNeverCertified(t *testing.T) {
 			})
 			q := client.Query{Application: apitest.Notes, Call: format.EncodeCall("total")}
 			a, err := n.client().Query(t.Context(), q, client.ReadOptions{Route: fromFirst})
-			if err != nil || string(a.Value) != "x" || a.Certificate != nil {
-				t.Errorf("got %+v, %v; want the liar's word, and no certificate", a, err)
+			if !refusedWith(err, apiv1.ErrorCode_ERROR_CODE_QUERY_REJECTED) {
+				t.Errorf("got %+v, %v; want the others' refusal", a, err)
+			}
+			a, err = n.clientOf(client.Endpoint{URL: n.Genesis.Validators[0].API}).Query(t.Context(), q, client.ReadOptions{})
+			if err != nil || string(a.Value) != "x" || a.Certificate != nil || a.Agreement != client.OfEndpoints {
+				t.Errorf("got %+v, %v; want the only endpoint's word, and no certificate", a, err)
 			}
 		})
 	}

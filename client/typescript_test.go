@@ -90,7 +90,7 @@ func TestTypeScriptTakesNoOldOrInventedHeightWithoutProof(t *testing.T) {
 				}
 			})
 		}
-		ts.Concludes(t, `"height":4}`, n.Genesis, 0, ts.Question{"query", apitest.Notes, format.EncodeCall("any")})
+		ts.Concludes(t, `"height":4,`, n.Genesis, 0, ts.Question{"query", apitest.Notes, format.EncodeCall("any")})
 	}
 }
 

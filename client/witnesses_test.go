@@ -9,7 +9,6 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	ts "tidewater.example/megablock/internal/base/typescripttest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
@@ -78,17 +77,6 @@ func TestTypeScriptFindsAReferenceThatALegHasRejected(t *testing.T) {
 	n.Offer(must.Get(format.Draft{Genesis: n.Genesis.Hash(), Expiry: n.Height() + 1, Legs: []format.Leg{give}, Sections: format.Sections{Reference: 2}}.Sign(apitest.Key)))
 	n.pass(1)
 	ts.Concludes(t, `^"rejected"`, n.Genesis, 0, ts.Question{"reference", payer[:], 2})
-}
-
-func TestOneNodeCannotForgeAReadThatHasNoProof(t *testing.T) {
-	bug := knownbug.Expect(t, "a named query, a dry run and an ABCI read are one node's word")
-	n, _ := written(t)
-	n.corrupt(t, lie(func(r *apiv1.QueryResponse) { r.Value = []byte("forged") }))
-	q := note("a")
-	q.Unproven = true
-	if answer, err := n.client().Query(t.Context(), q, client.ReadOptions{Route: fromFirst}); err == nil && string(answer.Value) == "forged" {
-		bug.Errorf("the client has taken a forged value")
-	}
 }
 
 // While the chain stands, nodes refuse to show their newest height. That must not have them avoided.

@@ -20,6 +20,7 @@ type answerView struct {
 	Found    bool          `json:"found"`
 	Value    string        `json:"value"`
 	Verified *proofView    `json:"verified"`
+	Agreed   bool          `json:"agreed,omitempty"` // by over a third of the power, in place of a proof
 	Fields   schema.Record `json:"fields,omitempty"`
 	labelsView
 }
@@ -33,7 +34,7 @@ func (v answerView) writeText(w io.Writer) {
 	for _, f := range v.Fields {
 		fmt.Fprintf(w, "\t%s\t%s\n", f.Name, f.Text)
 	}
-	fmt.Fprintf(w, "height\t%d\nverified\t%s\n", v.Height, v.Verified)
+	fmt.Fprintf(w, "height\t%d\nverified\t%s\n", v.Height, backing(v.Verified, v.Agreed))
 	v.labelsView.writeText(w)
 }
 
@@ -83,6 +84,7 @@ func (c *cli) queryCommand() *cobra.Command {
 			value = s.accounts.valueText(answer.Value)
 		}
 		v := answerView{Height: answer.Height, Found: call || answer.Value != nil, Value: value, Verified: s.proof(answer.Certificate)}
+		v.Agreed = answer.Agreement == client.OfAThird
 		schemas := <-fetched
 		if !v.Found {
 			return v, schemas.checkKey(question)
@@ -95,11 +97,11 @@ func (c *cli) queryCommand() *cobra.Command {
 	})
 	registerHeights(cmd, &options)
 	at.register(cmd)
-	// Off by default, so a read has a proof. Turn it on for an answer that the application computes, if one
-	// node's word will do. See journal/decisions/client-trust.md.
+	// Off by default, so a read has a proof. Turn it on for an answer that the application computes, if the
+	// word of over a third of the power will do. See journal/decisions/client-trust.md.
 	cmd.Flags().BoolVar(&call, "call", false, "run one of the application's named queries, in place of reading a key; its answer has no proof")
 	// Off by default: [client.Query.Unproven] says why, and when to turn it on.
-	cmd.Flags().BoolVar(&unproven, "unproven", false, "take one node's word, for an application that gives no proofs")
+	cmd.Flags().BoolVar(&unproven, "unproven", false, "take the word of over a third of the voting power, for an application that gives no proofs")
 	return cmd
 }
 

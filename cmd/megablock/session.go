@@ -327,6 +327,14 @@ func (p *proofView) String() string {
 	return fmt.Sprintf("root %.12s, signed by %d validators with %d of %d voting power", p.Root, len(p.Signers), p.Power, p.TotalPower)
 }
 
+// backing says what stands behind an answer.
+func backing(proof *proofView, agreed bool) string {
+	if proof == nil && agreed {
+		return "no: this is the word of over a third of the voting power"
+	}
+	return proof.String()
+}
+
 // partName names a part. The node's own is in brackets, as no application can be.
 func (s *session) partName(part format.Part) string {
 	if part == format.NodePart {

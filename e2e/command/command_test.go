@@ -100,7 +100,7 @@ func tourTheCommands(t *testing.T, in func(line string) []string) {
 	sent := RunJSON[receiptJSON](t, in("tx --from alice"+bundle)...)
 	WantText(t, Run(t, in(fmt.Sprint("query lending account @dave --min-height ", sent.Height))...), " 700 0 0 0 ")
 	WantText(t, Run(t, in(fmt.Sprint("query lending account @dave --height ", sent.Height-1))...), "no such key")
-	WantText(t, Run(t, in("query --call ledger balance @dave USD")...), "one node's word")
+	WantText(t, Run(t, in("query --call ledger balance @dave USD")...), "the word of over a third")
 	WantText(t, Run(t, in(fmt.Sprint("block ", sent.Height))...), sent.ID, "@alice", bundle)
 	WantText(t, Run(t, in(fmt.Sprint("roots ", sent.Height))...), "loyalty", "(combined)")
 	if found := RunJSON[receiptJSON](t, in("receipt "+sent.ID)...); found.Status != "applied" || found.Height != sent.Height {

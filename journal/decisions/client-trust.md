@@ -47,7 +47,7 @@ sent an invented balance with no reads at all, and got that line. Asking for at 
 
 - **Run the query again on the proven reads.** That proves it, but needs the application's code in the client, and applications are programs in any language.
 - **Ask until more than a third of the power agrees**, as `Lookup` does. That is 34 calls at 100 validators, and unsigned, so no proof without TLS.
-- **Call it one node's word.** This was built. `Answer.Certificate` is set exactly when the value is proven, and the command prints a `verified` line for dry runs and fates too.
+- **Call it one node's word.** This was built first, and [has given way to the second](../bugs/client/one-node-forged-a-query.md). `Answer.Certificate` is set exactly when the value is proven, and the command prints a `verified` line for dry runs and fates too.
 
 ## Heights
 

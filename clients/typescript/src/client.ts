@@ -1,5 +1,5 @@
 import { shelf } from "#platform";
-import { Lapsed, proven, Unanswered, wellFormed } from "./errors.js";
+import { Lapsed, proven, Refused, Unanswered, wellFormed } from "./errors.js";
 import { empty, equal, hash, hex, unhex, utf8 } from "./format/bytes.js";
 import type { Charter, Genesis } from "./format/genesis.js";
 import { chargeOf, openingsOf, priceOf, rowsNeeded } from "./format/price.js";
@@ -7,10 +7,11 @@ import { hasUsed } from "./format/row.js";
 import { type Body, decodeTransaction, expiryOf, type SignedTransaction } from "./format/transaction.js";
 import type { Address } from "./format/values.js";
 import type { SubBlock } from "./gen/megablock/api/v1/api_pb.js";
-import { Chain } from "./net/chain.js";
+import { callMs, Chain } from "./net/chain.js";
 import { type Fate, Fates } from "./net/fates.js";
 import { completePage, findNewest, type Page, type Paging, readPage } from "./net/histories.js";
 import type { Access, Endpoint, Node } from "./net/node.js";
+import { type Hearsay, poll } from "./net/poll.js";
 import { type Limits, NotYet, Router } from "./net/router.js";
 import { Sender } from "./net/sender.js";
 import { after, sleep } from "./net/timers.js";
@@ -58,6 +59,14 @@ export interface SubmitOptions extends Limits {
 }
 
 export type HistoryOptions = Limits & Paging;
+
+type Asking<T> = (node: Node, heights: { height: bigint; minHeight: bigint }, signal: AbortSignal) => Promise<T>;
+
+/** Returns what is left of some limits at each later moment. */
+function limitsFrom({ timeoutMs = readMs, signal }: Limits): () => Limits {
+  const deadline = performance.now() + timeoutMs;
+  return () => ({ signal, timeoutMs: Math.max(1, Math.ceil(deadline - performance.now())) });
+}
 
 /** A client of one network. It believes the genesis, and what it can verify from there. */
 export class Client {
@@ -223,15 +232,28 @@ export class Client {
     });
   }
 
-  /** Runs a named query. Nothing can prove its answer, which is one node's word. */
-  async query<T>({ application, call, decode }: Query<T>, options: ReadOptions = {}): Promise<{ unverified: T; height: number }> {
+  /**
+   * Runs a named query. Nothing can prove its answer, so over a third of the power must give it at one height.
+   * `confirmed` is false only if the endpoints hold at most two thirds, or if `height` is kept only by endpoints that are no validators.
+   */
+  async query<T>({ application, call, decode }: Query<T>, options: ReadOptions = {}): Promise<{ unverified: T; height: number; confirmed: boolean }> {
     await this.#part(application, options);
-    const { value, height } = await this.#at(options, async (node, heights, signal) => {
-      const reply = await node.api.query({ application, question: { case: "call", value: call }, ...heights }, { signal });
+    const left = limitsFrom(options);
+    const ask: Asking<Hearsay & { node: Node }> = async (node, heights, signal) => {
+      const reply = await node.api.query({ application, question: { case: "call", value: call }, ...heights }, { signal, timeoutMs: callMs });
       await this.#chain.confirm(node, Number(reply.height));
-      return { height: Number(reply.height), value: reply.value };
-    });
-    return { unverified: decode(value), height };
+      return { node, height: Number(reply.height), value: reply.value };
+    };
+    const first = await this.#at(options, ask);
+    let polls = 0;
+    // A busy ABCI application reads only its newest state. So after the first poll all are asked for that, until enough stand at one height.
+    const verdict = await this.#persist((signal) => {
+      const follows = polls++ === 0;
+      const attempt = this.#holding(follows ? { height: first.height } : options, ask);
+      return poll(this.#chain.router, Boolean(options.height), follows ? [first.node, first] : undefined, (node) => attempt(node, signal), signal);
+    }, left());
+    if (verdict instanceof Refused) throw verdict;
+    return { unverified: decode(verdict.value), height: verdict.height, confirmed: verdict.confirmed };
   }
 
   /** The verified roots and time of a height. */
@@ -278,13 +300,12 @@ export class Client {
   async history(subject: Subject, options: HistoryOptions = {}): Promise<Page> {
     if (options.cursor) placeOf(options.cursor);
     if ("application" in subject) await this.#part(subject.application, options);
-    const deadline = performance.now() + (options.timeoutMs ?? readMs);
+    const left = limitsFrom(options);
     const [node, page] = await this.#ask(options, readHedgeMs + (options.wait ? historyWaitMs : 0),
       async (node, signal) => [node, await readPage(this.#chain, node, subject, options, signal)] as const);
     // The next page comes from elsewhere, or one node could keep its reader paging for ever.
     if (page.entries.length === 0 && !page.done) this.#chain.router.blame(node, new Unanswered("the page is empty"));
-    const limits = { signal: options.signal, timeoutMs: Math.max(1, Math.ceil(deadline - performance.now())) };
-    return this.#persist((signal) => completePage(this.#chain, node, subject, options, page, signal), limits);
+    return this.#persist((signal) => completePage(this.#chain, node, subject, options, page, signal), left());
   }
 
   /**
@@ -358,18 +379,19 @@ export class Client {
     return this.#chain.router.race({ attempt, hedgeMs, timeoutMs, signal });
   }
 
-  /** Asks for something at a height, and holds the answer to that. */
-  #at<T extends { height: number }>(
-    { height = 0, minHeight = 0, ...limits }: ReadOptions,
-    ask: (node: Node, heights: { height: bigint; minHeight: bigint }, signal: AbortSignal) => Promise<T>,
-    hedgeMs = readHedgeMs,
-  ): Promise<T> {
+  /** Asks for something at a height. */
+  #at<T extends { height: number }>(options: ReadOptions, ask: Asking<T>, hedgeMs = readHedgeMs): Promise<T> {
+    return this.#ask(options, hedgeMs, this.#holding(options, ask));
+  }
+
+  /** An attempt that holds its answer to the heights that were asked for. */
+  #holding<T extends { height: number }>({ height = 0, minHeight = 0 }: ReadOptions, ask: Asking<T>) {
     const [exact, least] = [BigInt(height), BigInt(minHeight)];
-    return this.#ask(limits, hedgeMs, async (node, signal) => {
+    return async (node: Node, signal: AbortSignal) => {
       const floor = exact ? 0n : least > this.height ? least : BigInt(this.height);
       const answer = await ask(node, { height: exact, minHeight: floor }, signal);
       proven(exact ? answer.height === height : answer.height >= floor, `the answer is of height ${answer.height}, which was not asked for`);
       return answer;
-    });
+    };
   }
 }

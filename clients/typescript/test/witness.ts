@@ -60,7 +60,8 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
     return process.memoryUsage.rss() - before;
   },
   readsKeepUp: (application: string, key: string, c: Client = client()) => grows(async () => (await c.read(row(application, key))).certificate.height),
-  query: (application: string, call: string) => client().query({ application, call: bytes(call), decode: hex }),
+  query: (application: string, call: string, height?: number, timeoutMs = patient.timeoutMs, urls?: string[]) =>
+    (urls ? new Client({ genesis, endpoints: urls.map((url) => ({ url })) }) : client()).query({ application, call: bytes(call), decode: hex }, { height, timeoutMs }),
   expiry: (application: string, timeoutMs?: number) => expiry(client(), application, timeoutMs),
   expiriesKeepUp: (application: string, c: Client = client()) => grows(() => expiry(c, application)),
   roots: (height?: number) => client().roots({ height, ...patient }),

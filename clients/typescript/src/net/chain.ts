@@ -13,7 +13,7 @@ import type { Router } from "./router.js";
 
 export const callMs = 10_000;
 /** How long a sync waits for more answers, if a faulty third could keep it from having enough. */
-const patienceMs = 3000;
+export const patienceMs = 3000;
 const pollIntervals = 8;
 const pollMs = 500;
 /** A charter can have megabytes, so a call for links goes on for as long as this much comes in each `callMs`. */

@@ -88,7 +88,16 @@ export class Router {
 
   /** Whether over a third of the power is sure to answer, since less than a third is faulty. */
   get isOwedAThird(): boolean {
-    return 3n * powerOf(this.validatorsOf(this.nodes)) > 2n * powerOf(this.verifier.charterAt(this.verifier.height).validators);
+    return this.areOwedAThird(this.nodes);
+  }
+
+  areOwedAThird(nodes: Node[]): boolean {
+    return 3n * powerOf(this.validatorsOf(nodes)) > 2n * powerOf(this.verifier.charterAt(this.verifier.height).validators);
+  }
+
+  /** Whether a refusal is a node's last word on a request. */
+  blamesRequest({ detail: { code } }: Refused): boolean {
+    return verdicts.has(code) || code === ErrorCode.PRUNED;
   }
 
   /** Has a node avoided if its failure calls for that. */
@@ -156,7 +165,7 @@ export class Router {
           busy.delete(node);
           failures.set(node, failure);
           this.blame(node, failure);
-          const verdict = failure instanceof Refused && this.#confirmed(failure, failures);
+          const verdict = failure instanceof Refused && this.confirmed(failure, failures);
           if (verdict) return fail(verdict);
           next(pauseMs(failure, failed++, failures.size < this.nodes.length), another);
         });
@@ -172,7 +181,7 @@ export class Router {
   }
 
   /** The refusal to pass on, if enough nodes have given its code. They must agree in the words too, or it says that they do not. */
-  #confirmed(refusal: Refused, failures: Map<Node, unknown>): Refused | undefined {
+  confirmed(refusal: Refused, failures: Map<Node, unknown>): Refused | undefined {
     const { code, message } = refusal.detail;
     const agreed = (words?: string) => {
       const agreeing = this.nodes.filter((node) => {
