@@ -33,7 +33,8 @@ const (
 	Outcome_STATUS_UNSPECIFIED Outcome_Status = 0
 	// It took effect in every application that it names.
 	Outcome_STATUS_APPLIED Outcome_Status = 1
-	// It broke a rule, and left no trace.
+	// It broke a rule, and its legs had no effect. It can still be charged and
+	// use its reference, and an ABCI application may take a fee and a sequence.
 	Outcome_STATUS_REJECTED Outcome_Status = 2
 	// It was ordered when a backlog was full, and will never run.
 	Outcome_STATUS_REFUSED Outcome_Status = 3

@@ -63,7 +63,8 @@ const (
 	// The sender's quota and credit do not cover the transaction's price.
 	// It is no news of an earlier sending of the same bytes.
 	ErrorCode_ERROR_CODE_UNFUNDED ErrorCode = 18
-	// The sender's key, or a party's policy, is not its account's lock.
+	// The sender's key, or a party's policy, is not its account's lock. No node
+	// sends it: such a transaction gets a receipt.
 	ErrorCode_ERROR_CODE_UNAUTHORIZED ErrorCode = 19
 	// The transaction has a form that the network does not take yet.
 	ErrorCode_ERROR_CODE_NOT_ADOPTED ErrorCode = 20
@@ -206,8 +207,8 @@ func (Retry) EnumDescriptor() ([]byte, []int) {
 // A failed call carries one as an error detail; a submit stream carries them
 // in its refusals.
 //
-// An error is one validator's word. None of them makes it safe to sign a
-// payment anew, except EXPIRED from more than a third of the voting power.
+// An error is one validator's word. It is not signed, so none makes it safe to
+// sign a payment anew. That takes signed lapses from over a third of the power.
 type Error struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Code  ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=megablock.api.v1.ErrorCode" json:"code,omitempty"`
@@ -218,7 +219,8 @@ type Error struct {
 	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// The validator's height when it answered.
 	Height uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
-	// With PRUNED, the oldest height that the validator still has.
+	// With PRUNED, a later height at which the validator answers. It may also
+	// have earlier ones, below a gap.
 	OldestHeight uint64 `protobuf:"varint,6,opt,name=oldest_height,json=oldestHeight,proto3" json:"oldest_height,omitempty"`
 	// The cause is a backlog, which every node has alike, so wait retry_after_ms
 	// before asking any. It goes with BACKLOG, and with the OVERLOADED that a node

@@ -79,7 +79,8 @@ export enum Outcome_Status {
   APPLIED = 1,
 
   /**
-   * It broke a rule, and left no trace.
+   * It broke a rule, and its legs had no effect. It can still be charged and
+   * use its reference, and an ABCI application may take a fee and a sequence.
    *
    * @generated from enum value: STATUS_REJECTED = 2;
    */

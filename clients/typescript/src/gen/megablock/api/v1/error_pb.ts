@@ -17,8 +17,8 @@ export const file_megablock_api_v1_error: GenFile = /*@__PURE__*/
  * A failed call carries one as an error detail; a submit stream carries them
  * in its refusals.
  *
- * An error is one validator's word. None of them makes it safe to sign a
- * payment anew, except EXPIRED from more than a third of the voting power.
+ * An error is one validator's word. It is not signed, so none makes it safe to
+ * sign a payment anew. That takes signed lapses from over a third of the power.
  *
  * @generated from message megablock.api.v1.Error
  */
@@ -55,7 +55,8 @@ export type Error = Message<"megablock.api.v1.Error"> & {
   height: bigint;
 
   /**
-   * With PRUNED, the oldest height that the validator still has.
+   * With PRUNED, a later height at which the validator answers. It may also
+   * have earlier ones, below a gap.
    *
    * @generated from field: uint64 oldest_height = 6;
    */
@@ -216,7 +217,8 @@ export enum ErrorCode {
   UNFUNDED = 18,
 
   /**
-   * The sender's key, or a party's policy, is not its account's lock.
+   * The sender's key, or a party's policy, is not its account's lock. No node
+   * sends it: such a transaction gets a receipt.
    *
    * @generated from enum value: ERROR_CODE_UNAUTHORIZED = 19;
    */
