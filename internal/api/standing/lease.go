@@ -24,8 +24,16 @@ type lease struct {
 	// newest is the last height that was sighted, and since is when, unless that was at the start.
 	newest format.Height
 	since  time.Time
+	// grants are those that have not run out, oldest first.
+	grants []grant
 
 	verdict
+}
+
+// A grant says until when a node that has reached a height may call it the newest.
+type grant struct {
+	height format.Height
+	until  time.Time
 }
 
 // A verdict is all of a lease that a request is judged by.
@@ -36,6 +44,9 @@ type verdict struct {
 	// goal is the network's height when the lease was last granted or brought back.
 	// It never falls.
 	goal format.Height
+	// floor is the lowest height whose grant still holds. A count of heights cannot
+	// bound a node's lag, since the few that it lacks may be of any age.
+	floor format.Height
 	// delay is how long the newest height may have been on its way here.
 	delay time.Duration
 }
@@ -139,6 +150,13 @@ func (l *lease) observe(now time.Time, s sighting) {
 	if !held && l.holds(now) {
 		l.goal = max(l.goal, s.newest)
 	}
+	l.grants = slices.DeleteFunc(l.grants, func(g grant) bool { return !now.Before(g.until) })
+	if l.until.After(granted) {
+		l.grants = append(l.grants, grant{s.newest, l.until})
+	}
+	if len(l.grants) > 0 {
+		l.floor = l.grants[0].height
+	}
 }
 
 // freshAsOf returns the latest time at which the network is known to have been at most
@@ -211,7 +229,7 @@ func (v verdict) check(now time.Time, height format.Height) error {
 		return ErrStarting
 	case !v.holds(now):
 		return ErrCutOff
-	case height < v.goal:
+	case height < max(v.goal, v.floor):
 		return ErrBehind
 	}
 	return nil

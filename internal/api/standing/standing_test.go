@@ -309,6 +309,21 @@ func TestAFollowerOfOneValidatorNeedsItsWordAndAYoungMegablock(t *testing.T) {
 	})
 }
 
+func TestAFewHeightsBehindASlowChainIsNotCurrentForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := start(t, 1, 1, 1, 1)
+		late := nodes[0]
+		commit(ages, nodes...)
+		commit(time.Second, nodes[1:]...)
+		tip := nodes[1].newest.Load()
+		late.newest.Store(tip) // It has the certificate, and waits for the data.
+		expect(t, 2*time.Second, nil, late)
+		expect(t, patience-2*time.Second+2*glance, ErrBehind, late)
+		late.reach(tip)
+		expect(t, 0, nil, nodes...)
+	})
+}
+
 func TestAFollowerOfOneValidatorThatIsBehindIsNotCalledCutOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodes := start(t, 1, 1, 1, 1, 0)
