@@ -20,14 +20,17 @@ const (
 	// staleHeights counts the height that was open and the next, whose times were fixed before the
 	// pause, and a third, since most precommits of the open one may be from before it too.
 	staleHeights = 3
+	// quickHeights in a row show that the network is not slow. Fewer can be one height's end and the next one's start.
+	quickHeights = 3
 )
 
 // A watch knows which heights follow a pause. It is pure.
 type watch struct {
 	least time.Duration
-	// pauses counts those since a height that could take work was quick. From the second on, each doubles the
+	// pauses counts those since heights that could take work were quick. From the second on, each doubles the
 	// wait that counts as the next, or a network whose every height is slow would never order anything.
 	pauses int
+	quick  int // the latest heights that were no pause
 
 	height  format.Height // the highest that it was told of
 	since   time.Time     // when that was, or the last pause
@@ -42,8 +45,11 @@ func (w *watch) note(height format.Height, now time.Time) {
 	}
 	wait := now.Sub(w.since)
 	if height > w.height {
+		if w.quick++; wait > w.least {
+			w.quick = 0
+		}
 		// A proposer builds while the height below is open, so only the one before that is surely decided.
-		if wait <= w.least && w.height-1 > w.through {
+		if w.quick >= quickHeights && w.height-1 > w.through {
 			w.pauses = 0
 		}
 		w.height, w.since = height, now

@@ -109,3 +109,16 @@ func TestANetworkWhoseEveryHeightIsSlowGoesOnOrdering(t *testing.T) {
 		}
 	})
 }
+
+// A validator may hear of a height only in its last round, and at once build the next.
+func TestAHeightThatOnlySeemsQuickBeginsNoNewLullOnASlowNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRun(t, 0, 0)
+		r.play(12, 30*time.Second)
+		for range 10 {
+			if got := r.play(2, 2*time.Second) + r.play(3, 30*time.Second); got != "wwwww" {
+				t.Fatalf("the heights below %d are %s", r.round.Height, got)
+			}
+		}
+	})
+}
