@@ -25,10 +25,10 @@ func HasEveryOperator(c *genesis.Charter) bool {
 	return !slices.Contains(c.Operators, genesis.Operator{})
 }
 
-// Amend has the validators' operators pass the network's first motion with the command.
+// Amend has the validators' operators pass the test's first motion with the command.
 func (n *Network) Amend(args ...string) string {
 	n.AwaitCharter(HasEveryOperator)
-	return n.vote(1, args...)
+	return n.vote(n.motions+1, args...)
 }
 
 func (n *Network) vote(motion uint64, args ...string) string {

@@ -42,6 +42,8 @@ type Network struct {
 	Nodes   []*Node
 	Client  *client.Client // of all validators
 	Token   string         // what [Network.Connect] shows the nodes that it is given, if anything
+
+	motions uint64 // that had passed before the test began
 }
 
 type Node struct {
@@ -216,6 +218,14 @@ func AwaitPID(t *testing.T, file string) (pid int) {
 }
 
 func Start(nodes ...*Node) {
+	if *withPast && canHaveAPast(nodes) {
+		nodes[0].startWithAPast()
+		nodes = slices.DeleteFunc(slices.Clone(nodes), func(v *Node) bool { return v.Power > 0 })
+	}
+	launch(nodes...)
+}
+
+func launch(nodes ...*Node) {
 	for _, v := range nodes {
 		v.Process = spawn(v.T, cmp.Or(v.Program, Megablock()), v.Home.Path("node.log"), nil, "start", "--home", string(v.Home))
 		v.T.Cleanup(func() {
