@@ -7,6 +7,7 @@ import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { check } from "./check.mjs";
+import { AMENDED } from "./council.mjs";
 import { doctor, doctorReturns } from "./doctor.mjs";
 import { audit, CROWD, FAR, FAULTS, RETURNS, SHORT } from "./faults.mjs";
 import { MARKET } from "./market.mjs";
@@ -32,6 +33,8 @@ const NETWORKS = { // `after` names the network whose faults must have ended fir
     n[i === 4 ? "archive" : "prunes"] = true; // the second archive will have a gap, and is judged by the rule `archive`
   }) },
   crowd: { after: "short", powers: [1, 1, 1, 1, 1, 1, 1, 1, 1, 20], sets: { third: [0], over: [1, 2, 3, 4, 5, 6, 7, 8], last: [1] }, schedule: CROWD, rate: 50, configure() {} },
+  // Its powers, keys and prices come by a motion, and its old disks are from before that.
+  amended: { after: "far", firstPowers: [1, 1, 1, 1], powers: [7, 6, 5, 4], sets: { third: [1], half: [0, 3], over: [1, 2], last: [3] }, followers: 1, schedule: AMENDED, rate: 100, commands: true, configure() {} },
   // The public quotas are those of a real genesis, the founders' are too small for the load, and the nodes have the least capacity.
   market: { ...FOUR, followers: 1, window: 240, prices: { public_rate: 625, founder_rate: 50 }, schedule: MARKET, rate: 50, configure: (nodes) => {
     nodes.forEach((n) => { n.cores = 4; n.configure("capacity", 10000); });

@@ -23,10 +23,11 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
 
   // Every certificate is signed by over two thirds, and all that anyone says of a height is the same.
   const manifests = new Map(), roots = new Map(), decided = new Map(); // decided: when a quorum is known to have precommitted
+  const charters = new Map(), charterAt = (height) => [...charters.values()].findLast((c) => c.start <= height), validatorsAt = (height) => (charterAt(height) ?? genesis).validators;
   const sameRoots = (height, text, e) => expect((roots.get(height) ?? (roots.set(height, text), text)) === text, "roots", `two sets of roots for height ${height}`, e);
   function certified(encoding, height, e) {
     const known = certificates.get(genesisHash) ?? certificates.set(genesisHash, new Map()).get(genesisHash);
-    const m = known.get(encoding) ?? verified(e, () => W.readCertificate(W.b64(encoding), genesis, genesisHash));
+    const m = known.get(encoding) ?? verified(e, () => W.readCertificate(W.b64(encoding), validatorsAt, genesisHash));
     if (!m) return;
     if (!known.has(encoding)) { known.set(encoding, m); count("certificates"); }
     if (!manifests.has(m.height)) manifests.set(m.height, m);
@@ -37,15 +38,15 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
     return m;
   }
 
-  // The charters lead from the genesis to the node's root, with none left out, and name the genesis's validators.
-  const charters = new Map(), roster = genesis.validators.map((v) => `${v.name} ${v.power} ${v.consensus_key} ${v.node_key}`).join(), links = answered("GetLinks");
+  // The charters lead from the genesis to the node's root, with none left out, and name the homes' operators. ordering.mjs judges their validators.
+  const links = answered("GetLinks");
   for (const e of links) verified(e, () => {
     const { height, certificate, nodeHashes, head } = e.reply, rootOf = (m) => m?.parts.at(-1).root;
     let newest = genesisHash;
     for (const c of (e.reply.links ?? []).map((b) => W.readLink(W.b64(b)))) {
-      const m = certified(c.certificate, W.readCertificate(W.b64(c.certificate), genesis, genesisHash).height, e);
+      const m = certified(c.certificate, W.readCertificate(W.b64(c.certificate), validatorsAt, genesisHash).height, e);
       W.need(c.previous === newest && rootOf(m) === W.nodeRoot(c.head, c.hash) && [2, 64].includes(c.start - m.height), "a link does not follow from the charter before");
-      expect(c.validators.map(({ v }) => v).join() === roster && c.validators.every(({ v, operator }) => !/[^0]/.test(operator) || operator === nodes[v.split(" ")[0]].operator), "charter", "a charter has other validators or operators than the homes", e);
+      expect(c.validators.every(({ name, operator }) => !/[^0]/.test(operator) || operator === nodes[name]?.operator), "charter", "a charter has other operators than the homes", e);
       charters.set((newest = c.hash), { ...c, announced: m.height });
     }
     if (!certificate && e.reply.links && !Number(e.request.minHeight) && !Number(height) && !head && !nodeHashes) return; // A node that is not current gives only links.
@@ -53,7 +54,12 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
     W.need(newest === genesisHash ? W.b64(head).length > 65 && root === W.hex(W.H(W.b64(head))) : hashes.slice(64) === newest && root === W.nodeRoot(hashes.slice(0, 64), newest), "the node's root is not that of the last link");
     count("node_roots_proven");
   });
-  const rulesAt = (height) => [...charters.values()].findLast((c) => c.start <= height)?.rules ?? {};
+  const rulesAt = (height) => charterAt(height)?.rules ?? {};
+  // A validator signs lapses with the node key of its newest height, or of the next. A follower's key never changes.
+  const lapsesSigned = (e, height, ids, signature) => [height, height + 1].some((h) => {
+    const name = e.node.split("-")[0], key = validatorsAt(h).find((v) => v.name === name)?.node_key ?? nodes[name].key;
+    return W.signedBy(key, W.lapse(genesisHash, ids), W.b64(signature));
+  });
   // The only transaction that nobody submits is a validator's `adopt`, which names the operator of its home.
   const adopts = (tx) => tx.legs.length === 1 && tx.legs[0][0] === "" && tx.genesis === genesisHash && W.signedBy(tx.sender, tx.signed, tx.signature)
     && Object.values(nodes).some((n) => n.power && n.key === tx.sender && `${W.readCall(tx.legs[0][1]).slice(0, 2)}` === `adopt,@${n.operator}`);
@@ -92,7 +98,7 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
           expect(sent.has(id) && !sent.get(id).invalid, "once", `${id} is in the chain, and is invalid or was never sent`);
           expect(!ordered || (ordered <= W.expiryOf(id) && W.expiryOf(id) < ordered + genesis.window), "once", `${id} is ordered at ${ordered}, outside its window`);
           settled.set(id, { height: h, ordered: ordered ?? h, text: `${outcomeText(outcome)} ${h} ${apps[p] ?? ""} ${s.ordered} ${index}`, outputs, ordering: p === apps.length && !bundle ? outcome.code : undefined });
-          if (own && !outcome.code) { expect(!adopted.has(own.sender) || ![...charters.values()].some((c) => c.announced < h && c.validators.some(({ v, operator }) => v.endsWith(own.sender) && /[^0]/.test(operator))), "charter", `a validator that has its operator adopts again at ${h}`); adopted.add(own.sender); }
+          if (own && !outcome.code) { expect(!adopted.has(own.sender) || ![...charters.values()].some((c) => c.announced < h && c.validators.some(({ node_key: key, operator }) => key === own.sender && /[^0]/.test(operator))), "charter", `a validator that has its operator adopts again at ${h}`); adopted.add(own.sender); }
           if (own) return count("adoptions");
           if (!ran) return count("never_ran");
           if (p === apps.length && !bundle && cut.some((tx) => tx.id === id && (!tx.legs[0][0] || /^(unauthorized|duplicate)$/.test(outcome.code)))) return count("ended_by_ordering"); // ordering.mjs judges these
@@ -158,7 +164,7 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
       } else count("pruned");
     }
     const lapsed = e.reply?.fates && e.request.proof ? fates.filter((f) => f.state === "STATE_UNKNOWN" && num(f.height) >= W.expiryOf(f.id)).map((f) => f.id) : [];
-    if (lapsed.length) expect(W.signedBy(nodes[e.node.split("-")[0]].key, W.lapse(genesisHash, lapsed), W.b64(e.reply.lapseSignature)) && count("lapses_proven"), "proof", "a bad lapse signature", e);
+    if (lapsed.length) expect(lapsesSigned(e, num(e.reply.height), lapsed, e.reply.lapseSignature) && count("lapses_proven"), "proof", "a bad lapse signature", e);
   }
 
   // On a stream, each admitted submission ends exactly once, and truly; and megablocks come in order, without gaps.
@@ -190,7 +196,7 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
       expect(shown === outputs.length, "outputs", `a stream has ${outputs.length} outputs for ${shown} receipts that have any`, e);
     }
     for (const id of ids) { expect(!settled.has(id), "receipt", `${id} is called lapsed, and is settled at ${settled.get(id)?.height}`, e); ends(id); resolved.add(id); }
-    if (ids.length) expect(W.signedBy(nodes[e.node.split("-")[0]].key, W.lapse(genesisHash, ids), W.b64(lapseSignature)) && count("lapses_proven"), "proof", "a bad lapse signature", e);
+    if (ids.length) expect(lapsesSigned(e, num(e.reply.height), ids, lapseSignature) && count("lapses_proven"), "proof", "a bad lapse signature", e);
     pruned.forEach((id) => ends(W.hex(W.b64(id))));
     if (e.closed === "cleanly" && s.txs.length) { const left = [...s.owed].filter(([, n]) => n > 0); expect(!left.length, "stream", `a stream closes cleanly, and owes ${left[0]?.[0]}`, e); count("streams_closed_cleanly"); }
     if (e.closed === "by the client" && s.txs.length) note("stream_open_after_40_s", `it owes ${[...s.owed].filter(([, n]) => n > 0).map(([id]) => `${id} (settled at ${settled.get(id)?.height})`)}`, e);
@@ -262,7 +268,9 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
     expect(!open, "recovery", `${open} transactions have neither a receipt nor a lapse`);
     expect(top >= calls.reduce((h, e) => Math.max(h, num(e.reply?.height)), 0), "receipt", `no validator gives megablock ${top + 1}`);
     for (const k of ["singles", "bundles_applied", "bundles_failed_at_last_leg", "receipts_proven", "reads_proven", "atomicity_reads", "conservation_sweeps", "outputs_recomputed", "node_roots_proven"]) expect(result.counts[k], "recovery", `no ${k} to check`);
-    expect([...charters.values()].at(-1)?.validators.every(({ operator }) => /[^0]/.test(operator)) && (genesis.format ? adopted.size > 0 : adopted.size === genesis.validators.length), "charter", "not every validator has adopted the charter");
+    const power = (some) => some.reduce((sum, v) => sum + v.power, 0), adopters = genesis.validators.filter((v) => adopted.has(v.node_key));
+    expect([...charters.values()].at(-1)?.validators.every(({ operator }) => /[^0]/.test(operator)), "charter", "a validator has no operator");
+    expect(genesis.format ? 3 * power(adopters) > 2 * power(genesis.validators) : adopters.length === genesis.validators.length, "charter", "too few validators have adopted the charter");
   }
   return { ...result, methods: [...methods], chain: { settled, decided, top, sent, paid, manifests, model, cuts, charters: [...charters.values()] } };
 }

@@ -193,6 +193,7 @@ const RETURNS_LIES = [ // what, the rule, the fault, the change, and the judge i
   ["a crash frees a reference", "reference", REFERENCES, verdict("duplicate", undefined), ordering],
   ["a stranger's vote counts", "council", COUNCIL, verdict("unauthorized", undefined, (tx) => tx.legs.length > 1), ordering],
   ["an amendment holds at once", "council", COUNCIL, (r) => (r.chain.charters = r.chain.charters.map((c) => ({ ...c, start: c.announced + 2 }))), ordering],
+  ["a charter keeps a replaced key", "charter", "amended: amendments: every key, the powers and a price", (r) => (r.chain.charters = r.chain.charters.map((c) => ({ ...c, validators: r.genesis.validators }))), ordering],
   ["a flood has another application refused", "share", FLOOD, (r) => r.call((e) => e.bystander && e.reply, refuse("OVERLOADED")), service],
   ["a flood starves another application", "share", FLOOD, (r) => r.call((e) => e.bystander && e.reply, (e) => resettle(r, e.id, { text: "STATUS_EXPIRED" })), service],
   ["the door takes all of a flood", "share", FLOOD, (r) => (r.calls = r.calls.filter((e) => !e.reply?.refusals)), service],

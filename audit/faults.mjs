@@ -544,7 +544,7 @@ export async function audit({ sets, schedule, faults, configure, rate, commands,
   };
   configure(all);
   for (const n of all) await n.save("new");
-  const keys = all.map((n) => n.keys);
+  all.forEach((n) => (n.rightKeys = n.keys));
   start(all);
   const running = load.run(rate, commands);
   let well = await healed();
@@ -564,7 +564,7 @@ export async function audit({ sets, schedule, faults, configure, rate, commands,
   note({ fault: "none" });
   await Promise.all([running, load.finish(15000)]);
   await down(all);
-  all.forEach((n, i) => note({ keysOf: n.name, before: keys[i], after: n.keys }));
+  all.forEach((n) => note({ keysOf: n.name, before: n.rightKeys, after: n.keys }));
   if (!process.env.KEEP) all.forEach((n) => n.discard());
   return { genesis: net.genesis, funded: net.funded, nodes: Object.fromEntries(all.map(({ name, key, operator, power, prunes, archive, retention, token }) => [name, { key, operator, power, prunes, archive, retention, members: !!token }])), events, calls: load.calls };
 }

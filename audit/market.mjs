@@ -12,7 +12,7 @@ const transfer = (x) => [["ledger", "transfer", x.load.accounts[3].address, "CHF
 const row = (x, { address }) => x.load.ask(x.load.up(), "GetAccount", { account: address.slice(1), minHeight: x.load.height });
 
 // Sends the same bytes to three validators at once, and again until they have a receipt, have lapsed or are unfunded.
-async function send(x, from, legs, sections) {
+export async function send(x, from, legs, sections) {
   const tx = x.load.once(from, legs, "", sections);
   for (let i = 0; i < 20; i++, await sleep(250)) {
     const answers = await each(x.validators.slice(0, 3), (n) => x.load.ask(n, "Submit", { transaction: tx.bytes, wait: true, proof: {} }, { id: tx.id, once: true }));

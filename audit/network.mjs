@@ -92,6 +92,7 @@ export class Node {
     for (const f of fs.readdirSync(dir, { withFileTypes: true })) if (f.isDirectory() && f.name.startsWith(this.name)) fs.rmSync(`${dir}/${f.name}/data`, { recursive: true, force: true });
   }
   get keys() { return hex(H(...filesIn(`${this.home}/keys`).sort().map((f) => fs.readFileSync(f)))); }
+  get nextKeys() { return hex(H(...filesIn(`${this.home}/keys`).sort().map((f) => fs.readFileSync([f.replace("/keys/", "/next/keys/"), f].find(fs.existsSync))))); } // once those that wait are in place
   account(key) { return account(unhex(fs.readFileSync(`${this.home}/keys/${key}.key`, "utf8").trim())); }
   get proof() { const file = this.lastWords.match(/ proof=(\S+)/)?.[1]; return file && fs.existsSync(file) ? JSON.parse(fs.readFileSync(file, "utf8")).proof : undefined; } // of the equivocation that it has logged
   get lastWords() { return fs.readFileSync(`${this.home}.log`, "utf8").slice(this.logged).trimEnd(); } // since its last start
@@ -205,14 +206,14 @@ async function freePorts(n, slot) { // below the ephemeral range, so that nothin
 }
 
 // Each node's copy of the genesis gives the other validators' `mesh` as relays (relay.mjs), one for each pair.
-export async function create({ binary, dir, powers, followers = 0, window, prices, quarantine, slot }, hooks) {
+export async function create({ binary, dir, powers, firstPowers = powers, followers = 0, window, prices, quarantine, slot }, hooks) {
   const base = await freePorts(100, slot), read = (f) => fs.readFileSync(`${dir}/${f}`, "utf8"), client = new Node({ binary, name: "client", home: dir });
   const publicKey = (file) => hex(account(unhex(read(file).trim())).pub);
-  await exec(binary, ["testnet", "--out", dir, "--powers", powers.join(), "--followers", followers, "--base-port", base, ...(quarantine ? ["--quarantine"] : [])], { env: client.env });
+  await exec(binary, ["testnet", "--out", dir, "--powers", firstPowers.join(), "--followers", followers, "--base-port", base, ...(quarantine ? ["--quarantine"] : [])], { env: client.env });
   const genesis = JSON.parse(read("genesis.json")), applications = genesis.applications.map((a) => a.name), { validators } = genesis;
   genesis.window = window ?? genesis.window;
   Object.assign(genesis.prices, prices);
-  const nodes = [...validators, ...Array.from({ length: followers }, (_, i) => ({ name: `follower${i}`, power: 0 }))].map(({ name, power }, i) =>
+  const nodes = [...validators, ...Array.from({ length: followers }, (_, i) => ({ name: `follower${i}` }))].map(({ name }, i, _, power = powers[i] ?? 0) =>
     new Node({ binary, applications, ...hooks, name, power, home: `${dir}/${name}`, port: base + 10 * i + 1, key: publicKey(`${name}/keys/node.key`), operator: power && publicKey(`${name}/keys/operator.key`) }));
   const relay = new Worker(new URL("relay.mjs", import.meta.url), { workerData: nodes.flatMap((n) => validators.filter((v) => v.name !== n.name).map((v) => [n.name, v.name, v.mesh])) });
   const heard = () => new Promise((done) => relay.once("message", done)), via = await heard();

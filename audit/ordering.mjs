@@ -8,20 +8,21 @@ const num = (x) => Number(x ?? 0), PUBLIC = W.hex(W.ZERO), AMENDMENT_DELAY = 64;
 const RULE_OF = { unauthorized: "signers", duplicate: "reference" };
 
 class Table {
-  rows = new Map(); spent = {}; votes = new Map(); passed = []; references = new Set(); height = 0;
-  constructor(genesis, nodes) { Object.assign(this, { genesis, prices: { ...genesis.prices }, validators: Object.values(nodes).filter((n) => n.power) }); }
+  rows = new Map(); spent = {}; votes = new Map(); passed = []; amendments = []; references = new Set(); height = 0;
+  constructor(genesis, nodes) { Object.assign(this, { genesis, prices: { ...genesis.prices }, validators: genesis.validators.map((v) => ({ ...v, operator: nodes[v.name].operator })) }); }
   open(account, credit = 0, rate = 0) { this.rows.set(account, { credit, rate, quota: rate * this.genesis.window, lock: account }); }
   adopt() {
     const { prices, window, founders } = this.genesis;
     this.open(PUBLIC, 64 * window * prices.row, prices.public_rate);
-    for (const { key } of this.validators) this.open(key, 0, prices.founder_rate);
+    for (const v of this.validators) this.open(v.node_key, 0, prices.founder_rate);
     for (const founder of founders) this.open(founder, prices.founder_credit, prices.founder_rate);
   }
   nextHeight() {
     this.height++;
     for (const row of this.rows.values()) { row.quota = Math.min(row.quota + row.rate, row.rate * this.genesis.window); row.lockBefore = row.lock; }
     for (const app in this.spent) this.spent[app] = Math.max(0, this.spent[app] - this.prices.public_rate);
-    if (this.amendment?.start === this.height) this.prices.byte = this.amendment.byte;
+    const amendment = this.amendments.at(-1);
+    if (amendment?.start === this.height) { this.prices.byte = amendment.byte; this.validators = amendment.validators; }
   }
   pay(account, price) {
     const row = this.rows.get(account);
@@ -42,7 +43,7 @@ class Table {
       this.pay(PUBLIC, Math.min(this.rows.get(PUBLIC).quota, tx.signed.length * byte + leg));
       return { code: "unauthorized" };
     }
-    const governs = !legs[0][0] && this.validators.some((v) => v.key === sender || v.operator === sender), price = governs ? 0 : tx.signed.length * byte + legs.length ** 2 * leg;
+    const governs = !legs[0][0] && this.validators.some((v) => v.node_key === sender || v.operator === sender), price = governs ? 0 : tx.signed.length * byte + legs.length ** 2 * leg;
     if (price && !this.pay(sender, price) && !this.publicPays(tx, price)) return { code: "unfunded" };
     const used = `${parties[0]?.account ?? sender} ${reference}`;
     if (reference && this.references.has(used)) return { price, code: "duplicate" };
@@ -67,10 +68,15 @@ class Table {
     this.votes.set(operator, `${motion}`);
     if (3 * power(this.validators.filter((v) => this.votes.get(v.operator) === `${motion}`)) <= 2 * power(this.validators)) return;
     this.votes.clear(); this.passed.push(this.height);
-    for (const [method, name, value, credit] of motion) {
-      if (method === "set") this.amendment = { start: this.height + AMENDMENT_DELAY, byte: num(value) };
-      else { const row = this.rows.get(name.slice(1)); row.rate = num(value); row.credit += num(credit); }
+    const next = { start: this.height + AMENDMENT_DELAY, byte: this.prices.byte, validators: structuredClone(this.validators) };
+    for (const [method, name, first, second] of motion) {
+      const validator = next.validators.find((v) => v.name === name);
+      if (method === "set") next.byte = num(first);
+      else if (method === "validator") validator.power = num(second);
+      else if (method === "rotate") Object.assign(validator, { consensus_key: first.slice(1), node_key: second.slice(1) });
+      else { const row = this.rows.get(name.slice(1)); row.rate = num(first); row.credit += num(second); }
     }
+    this.amendments.push(next);
   }
 }
 
@@ -101,6 +107,10 @@ export function ordering({ genesis, nodes, events, calls }, { settled, cuts, cha
   const amended = charters.filter((c) => c.start !== c.announced + 2).map((c) => c.announced);
   expect(`${amended}` === `${table.passed}`, "council", `charters were amended at the heights [${amended}], and motions passed at [${table.passed}]`);
   count("motions_passed", table.passed.length);
+  for (const c of charters) {
+    const want = W.rosterText((table.amendments.findLast((a) => a.start <= c.start) ?? genesis).validators);
+    if (expect(W.rosterText(c.validators) === want, "charter", `the charter from ${c.start} has other validators than the genesis and the motions give`) && want !== W.rosterText(genesis.validators)) count("rosters_amended");
+  }
 
   // The command line says beforehand what a payment will cost, and afterwards what it has.
   for (const e of calls.filter((e) => e.memo)) {

@@ -113,7 +113,7 @@ export const PROMISES = {
   109: null,
   110: null,
   111: null,
-  112: null,
+  112: ["keys and powers change without a halt", /^amendments/, "rosters_amended", "charter", ["recovery", during("amendments")]],
   113: null,
   114: null,
   115: null,

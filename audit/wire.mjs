@@ -147,7 +147,7 @@ export const nodeRoot = (headHash, charterHash) => hex(H("N", unhex(headHash), u
 export function readLink(b) { // as far as the applications' rules
   const r = new Reader(b), certificate = r.bytes(), head = r.hash(), hash = hex(H(b.subarray(r.i))), previous = r.tag("A").hash(), start = r.uint();
   r.uint(); r.hash(); r.uint(); r.u8();
-  const validators = r.list(() => { const v = `${r.text()} ${r.uint()} ${r.hash()} ${r.hash()}`, operator = r.hash(); r.uint(); r.bytes(); r.bytes(); return { v, operator }; });
+  const validators = r.list(() => { const v = { name: r.text(), power: r.uint(), consensus_key: r.hash(), node_key: r.hash(), operator: r.hash() }; r.uint(); r.bytes(); r.bytes(); return v; });
   const rules = Object.fromEntries(r.list(() => {
     const name = r.text();
     r.u8(); r.list(() => r.text()); r.list(() => [r.text(), r.big()]); r.bytes();
@@ -158,6 +158,7 @@ export function readLink(b) { // as far as the applications' rules
   }));
   return { certificate: certificate.toString("base64"), head, hash, previous, start, validators, rules };
 }
+export const rosterText = (validators) => validators.map((v) => `${v.name} ${v.power} ${v.consensus_key} ${v.node_key}`).join();
 function readManifest(b) {
   const r = new Reader(b).tag("M"), height = r.uint(), time = r.uint();
   const cut = r.list(() => [r.uint(), r.hash(), r.uint()]), transcript = r.hash();
@@ -207,9 +208,9 @@ function rfc6962(items) {
   return H(1, rfc6962(items.slice(0, k)), rfc6962(items.slice(k)));
 }
 
-// Checks a certificate against the genesis. Returns its manifest, block hash, and who signed when.
+// Checks a certificate against the validators of its height. Returns its manifest, block hash, and who signed when.
 const goodVotes = new Set();
-export function readCertificate(b, genesis, genesisHash) {
+export function readCertificate(b, validatorsAt, genesisHash) {
   const r = new Reader(b).tag("C"), signedHeader = proto(r.bytes()), raw = r.end(r.bytes()), manifest = readManifest(raw);
   const h = proto(signedHeader[1][0]), commit = proto(signedHeader[2][0]), chain = genesisHash.slice(0, 50), blockId = commit[3][0];
   const wrapped = (n) => (h[n]?.[0].length ? field(1, h[n][0]) : NONE);
@@ -219,7 +220,7 @@ export function readCertificate(b, genesis, genesisHash) {
   need(h[7][0].equals(rfc6962([H(raw)])), "the header does not name the manifest");
   need(proto(blockId)[1][0].equals(block), "the commit is for another header");
   const signers = new Map(), address = (v) => H(unhex(v.consensus_key)).subarray(0, 20), ms = (t) => Number(t[1][0]) * 1000 + Math.floor(Number(t[2]?.[0] ?? 0) / 1e6);
-  const roster = genesis.validators.toSorted((a, b) => b.power - a.power || address(a).compare(address(b)));
+  const roster = validatorsAt(manifest.height).toSorted((a, b) => b.power - a.power || address(a).compare(address(b)));
   need(commit[4].length === roster.length, "not one entry for each validator");
   for (const [i, s] of commit[4].map(proto).entries()) {
     if (s[1][0] !== 2n) continue;
@@ -232,7 +233,7 @@ export function readCertificate(b, genesis, genesisHash) {
     signers.set(v, ms(proto(s[3][0])));
   }
   const power = (vs) => [...vs].reduce((n, v) => n + v.power, 0);
-  need(3 * power(signers.keys()) > 2 * power(genesis.validators), "precommits of no more than two thirds");
+  need(3 * power(signers.keys()) > 2 * power(roster), "precommits of no more than two thirds");
   return { ...manifest, block: hex(block), parent: hex(proto(h[5][0])[1]?.[0] ?? NONE), headerTime: ms(proto(h[4][0])), signers };
 }
 
