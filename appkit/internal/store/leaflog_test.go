@@ -222,6 +222,35 @@ func TestMergedWritesLeadToTheLaterRoot(t *testing.T) {
 	}
 }
 
+func TestTheWritesBetweenAnyTwoHeightsLeadFromTheOneToTheOther(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const last = 24
+	dice, s := rand.New(rand.NewPCG(7, 8)), open(t, reaching(vfs.NewMem(), 100))
+	roots := []trie.Hash{model{}.root()}
+	for height := 1; height <= last; height++ {
+		commit(t, s, randomWrites(dice, 20, 100, 1))
+		if roots = append(roots, must.Get(s.Info()).Root); height%5 == 0 {
+			must.Do(s.saver.save())
+		}
+	}
+	for from := format.Height(1); from < last; from++ {
+		for to := from + 1; to <= last; to++ {
+			follower := trie.NewForest()
+			for _, leap := range [][2]format.Height{{0, from}, {from, to}} {
+				for page := range protocol.WritesPages {
+					must.Do(s.Writes(leap[0], leap[1], page, atOnce, func(writes []trie.Change) error { follower.Extend(writes); return nil }))
+				}
+			}
+			head := follower.Head()
+			if head.Release(); head.Hash() != roots[to] {
+				t.Fatalf("the writes from %d to %d lead to another root", from, to)
+			}
+			follower.Close()
+		}
+	}
+}
+
 func TestADamagedLogCostsOnlyTheReadsThatNeedIt(t *testing.T) {
 	options := reaching(vfs.Default, 100)
 	options.Dir, options.Keep = t.TempDir(), exactly(0)

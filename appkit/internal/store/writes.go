@@ -18,8 +18,10 @@ import (
 
 const (
 	groupsEachPage = trie.Fanout / protocol.WritesPages
-	// maxMergedBytes bounds the memory for the records of one group. A copy that has missed more takes a snapshot.
+	// maxMergedBytes bounds the memory for the records of one group. A copy that has missed more leaps in parts.
 	maxMergedBytes = 64 << 20
+	// maxScannedBytes bounds the work of finding one group's later records. All groups have about 4 GiB: the default reach at its highest rate.
+	maxScannedBytes = 4 * maxMergedBytes
 )
 
 // Writes lends yield one of the [protocol.WritesPages] pages of the net writes that lead from one committed
@@ -119,10 +121,10 @@ func (m *merge) readUnsaved(page int) error {
 // writes returns the net writes in one group of buckets.
 func (m *merge) writes(from, to format.Height, group int) (_ []trie.Change, err error) {
 	m.cells = m.cells[:0]
-	if m.olds, err = m.appendHeld(m.olds[:0], from, group); err != nil {
+	if m.olds, err = m.appendHeld(m.olds[:0], from, to, group, nil); err != nil {
 		return nil, err
 	}
-	if m.laters, err = m.appendHeld(m.laters[:0], to, group); err != nil {
+	if m.laters, err = m.appendHeld(m.laters[:0], to, m.end.height, group, firstOfEach(m.olds)); err != nil {
 		return nil, err
 	}
 	news, changedLater := append(m.records[:0], m.olds...), m.laters
@@ -131,6 +133,9 @@ func (m *merge) writes(from, to format.Height, group int) (_ []trie.Change, err 
 	}
 	writes := news[:0]
 	for i, c := range news {
+		for len(changedLater) > 0 && bytes.Compare(changedLater[0].Path[:], c.Path[:]) < 0 {
+			changedLater = changedLater[1:]
+		}
 		if len(changedLater) > 0 && changedLater[0].Path == c.Path {
 			c, changedLater = changedLater[0], changedLater[1:]
 		}
@@ -141,18 +146,37 @@ func (m *merge) writes(from, to format.Height, group int) (_ []trie.Change, err 
 	return writes, nil
 }
 
-// appendHeld appends, sorted, what those keys of a group held at a height that have changed since.
-func (m *merge) appendHeld(to []trie.Change, height format.Height, group int) (_ []trie.Change, err error) {
+// firstOfEach returns a function that accepts the key of each of some changes once.
+func firstOfEach(changes []trie.Change) func(key []byte) bool {
+	var left map[string]bool
+	return func(key []byte) bool {
+		if left == nil {
+			left = make(map[string]bool, len(changes))
+			for _, c := range changes {
+				left[string(c.Key)] = true
+			}
+		}
+		first := left[string(key)]
+		if first {
+			delete(left, string(key))
+		}
+		return first
+	}
+}
+
+// appendHeld appends, sorted, what those keys of a group held at a height that have changed from there until
+// another, and perhaps some that have changed later. Unless wanted is nil, it may leave out the keys which that refuses.
+func (m *merge) appendHeld(to []trie.Change, height, until format.Height, group int, wanted func(key []byte) bool) (_ []trie.Change, err error) {
 	records := m.records[:0]
 	if segments, index := stepsSince(m.segments, height); len(segments) > 0 {
-		records, err = m.appendRecords(records, segments, index, trie.FirstBucket+trie.Region(group*trie.Fanout))
+		records, err = m.appendRecords(records, segments, index, until, trie.FirstBucket+trie.Region(group*trie.Fanout), wanted)
 		if err := errors.Join(err, m.log.checkUnpruned(height)); err != nil {
 			return nil, err
 		}
 		trie.SetPaths(records)
 	}
 	for i, back := range m.unsaved {
-		if back.height >= height {
+		if height <= back.height && back.height < until {
 			records = append(records, m.undone[i][group%groupsEachPage]...)
 		}
 	}
@@ -163,7 +187,7 @@ func (m *merge) appendHeld(to []trie.Change, height format.Height, group int) (_
 
 // appendRecords appends the records in [trie.Fanout] buckets from a step of the first segment on, each key's first before its others.
 // Their cells are neighbours on the disk, and to look up each by itself would read a whole block for it.
-func (m *merge) appendRecords(records []trie.Change, segments []*segment, step int, first trie.Region) (_ []trie.Change, err error) {
+func (m *merge) appendRecords(records []trie.Change, segments []*segment, step int, until format.Height, first trie.Region, wanted func(key []byte) bool) (_ []trie.Change, err error) {
 	l := m.log
 	l.dbMu.RLock()
 	defer l.dbMu.RUnlock()
@@ -175,17 +199,19 @@ func (m *merge) appendRecords(records []trie.Change, segments []*segment, step i
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, it.Close()) }()
+	scanned := 0
 	for c := range cellsSince(segments, step) {
+		if c.from() >= until {
+			break
+		}
 		it.SetBounds(cellKey(c.from(), c.kind, first), cellKey(c.from(), c.kind, first+trie.Fanout))
 		for it.First(); it.Valid() && err == nil; it.Next() {
-			if len(m.cells)+len(it.Value())+len(records)*trie.RecordOverhead > maxMergedBytes {
+			if scanned += len(it.Value()); scanned > maxScannedBytes || len(m.cells)+len(it.Value())+len(records)*trie.RecordOverhead > maxMergedBytes {
 				return nil, fmt.Errorf("%w: too much has changed since height %d", protocol.ErrBadQuery, segments[0].from())
 			}
-			start := len(m.cells)
-			m.cells = append(m.cells, it.Value()...)
-			err = eachRecord(m.cells[start:], func(r record) {
-				if r.step >= c.step {
-					records = append(records, trie.Change{Key: r.key, Value: r.value})
+			err = eachRecord(it.Value(), func(r record) {
+				if r.step >= c.step && (wanted == nil || wanted(r.key)) {
+					records = append(records, trie.Change{Key: m.keep(r.key), Value: m.keep(r.value)})
 				}
 			})
 		}
@@ -194,4 +220,10 @@ func (m *merge) appendRecords(records []trie.Change, segments []*segment, step i
 		}
 	}
 	return records, nil
+}
+
+// keep copies bytes of a cell, since the iterator moves on.
+func (m *merge) keep(b []byte) []byte {
+	m.cells = append(m.cells, b...)
+	return slices.Clip(m.cells[len(m.cells)-len(b):])
 }

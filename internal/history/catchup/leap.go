@@ -89,7 +89,8 @@ func (s *Source) keepUp(ctx context.Context, part format.Part, app protocol.Appl
 		return false, err
 	}
 	i.deadline = time.Now().Add(offerTimeout)
-	return i.leap(ctx, info, nil)
+	reached, err := i.leap(ctx, info, nil)
+	return reached > 0, err
 }
 
 // awaitNode holds back an application that would leap while its node is itself far behind, and reports whether it has.
@@ -123,9 +124,7 @@ func (s *Source) trailTarget(part format.Part, info protocol.Info) format.Height
 		return 0
 	}
 	// What lies beyond the target must be run either way. Where heights are large, it would make each leap the reason for the next.
-	trail, trailErr := s.history.Volume(info.Height)
-	beyond, beyondErr := s.history.Volume(target)
-	if trailErr != nil || beyondErr != nil || trail-beyond <= trailBytes/int64(max(s.config.Scale, 1)) {
+	if !s.worthALeap(info.Height, target) {
 		return 0
 	}
 	// Unless its root has lately moved it may have been down everywhere, and then nobody is ahead.
@@ -137,9 +136,9 @@ func (s *Source) trailTarget(part format.Part, info protocol.Info) format.Height
 	return target
 }
 
-// leap tries to commit the importer's height on the state that info describes, and reports whether it has.
-// If it has not, the committed state is as it was. An error is the application's, or history's.
-func (i importer) leap(ctx context.Context, info protocol.Info, early *takeoff) (_ bool, err error) {
+// leap tries to commit the importer's height on the state that info describes, or one on the way there, and returns which it has.
+// If that is zero, the committed state is as it was. An error is the application's, or history's.
+func (i importer) leap(ctx context.Context, info protocol.Info, early *takeoff) (_ format.Height, err error) {
 	s, began := i.source, time.Now()
 	var version protocol.Version
 	if early != nil && early.height == i.height {
@@ -151,22 +150,46 @@ func (i importer) leap(ctx context.Context, info protocol.Info, early *takeoff) 
 		case <-ctx.Done():
 		}
 	}
-	if version == 0 {
-		if version, err = i.fetchWrites(ctx, info); version == 0 {
-			return false, err
+	for version == 0 {
+		if version, err = i.fetchWrites(ctx, info); errors.Is(err, errDeclined) {
+			if i.height = s.halfway(info.Height, i.height); i.height == 0 {
+				return 0, nil
+			}
+		} else if version == 0 {
+			return 0, err
 		}
 	}
 	if err = s.history.Skip(i.part, i.height); err == nil {
 		_, err = i.app.Commit(ctx, version, i.height)
 	}
 	if err != nil {
-		return false, fmt.Errorf("leap to height %d: %w", i.height, err)
+		return 0, fmt.Errorf("leap to height %d: %w", i.height, err)
 	}
 	s.progress.setObstacle(i.part, "")
 	s.metrics.snapshots.WithLabelValues("leap").Inc()
 	s.logger.Info("an application has leapt", "application", s.config.network().Applications[i.part].Name, "from", info.Height, "height", i.height, "took", time.Since(began))
-	return true, nil
+	return i.height, nil
 }
+
+// halfway returns the target that follows one whose writes may be too many for their pages, or zero. Without such parts
+// a state whose import takes longer than one leap covers would be followed only by the next import.
+func (s *Source) halfway(from, to format.Height) format.Height {
+	middle := (from + to) / 2
+	if from < s.history.Base() || !s.worthALeap(from, middle) {
+		return 0
+	}
+	return middle
+}
+
+// worthALeap reports whether the heights between two that history has are so much work.
+func (s *Source) worthALeap(from, to format.Height) bool {
+	trail, trailErr := s.history.Volume(from)
+	beyond, beyondErr := s.history.Volume(to)
+	return trailErr == nil && beyondErr == nil && trail-beyond > trailBytes/int64(max(s.config.Scale, 1))
+}
+
+// errDeclined means that every peer has declined some page of a leap's writes.
+var errDeclined = errors.New("no peer has those writes")
 
 // fetchWrites returns a version with the certified root of the importer's height, or zero if no peer has led to one.
 func (i importer) fetchWrites(ctx context.Context, info protocol.Info) (protocol.Version, error) {
@@ -186,6 +209,7 @@ func (i importer) fetchWrites(ctx context.Context, info protocol.Info) (protocol
 		return 0, ctx.Err()
 	}
 	q := request{kind: kindWrites, height: i.height, part: i.part, from: info.Height}
+	declined := true // so far
 	for tried, shared := []mesh.Peer{}, true; len(tried) < leapPeers; shared = false {
 		asked := time.Now()
 		first, peer, err := ask(seeking, s.peers, q, protocol.MaxChunkBytes, onePage, tried...)
@@ -208,7 +232,7 @@ func (i importer) fetchWrites(ctx context.Context, info protocol.Info) (protocol
 		if err == nil {
 			root, err = i.app.Seal(ctx, version)
 		}
-		switch {
+		switch declined = declined && errors.Is(err, errGone); {
 		case err == nil && root == end.Manifest.App(i.part).Root:
 			return version, nil
 		case err == nil, errors.Is(err, protocol.ErrBadChunk):
@@ -218,6 +242,9 @@ func (i importer) fetchWrites(ctx context.Context, info protocol.Info) (protocol
 		case !errors.Is(err, errGone):
 			return 0, fmt.Errorf("apply the writes up to height %d: %w", i.height, err)
 		}
+	}
+	if declined && seeking.Err() == nil {
+		return 0, errDeclined
 	}
 	return 0, ctx.Err()
 }

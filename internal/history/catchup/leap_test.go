@@ -150,6 +150,31 @@ func TestSlowPeersDeclineToMergeUntilALeapInsists(t *testing.T) {
 	}
 }
 
+// So much has changed during the import of a large state that no page of it all fits a message. Another import would end likewise.
+func TestALeapThatIsTooLargeIsMadeInParts(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	const most = window
+	bounded := func(_ context.Context, q request, honest func(request) page) page {
+		if q.kind == kindWrites && q.height > q.from+most {
+			return page{verdict: gone}
+		}
+		return honest(q)
+	}
+	n, app := startLeftBehind(t, true, trailBytes, bounded, bounded, bounded)
+	o := n.nodes[0]
+	n.follow(o)
+	for info := must.Get(app.Info(n.ctx)); info.Height < n.chain.Height(); {
+		height, err := importer{source: o.Source, app: app, height: n.chain.Height()}.leap(n.ctx, info, nil)
+		if height <= info.Height || err != nil {
+			t.Fatalf("it stays at height %d: %v", info.Height, err)
+		}
+		if info = must.Get(app.Info(n.ctx)); info.Height != height || info.Root != n.heights[height-1].Manifest.Apps[0].Root {
+			t.Fatalf("it has leapt to height %d, and is at %+v", height, info)
+		}
+	}
+}
+
 func TestASnapshotFollowsALeapThatEveryPeerForges(t *testing.T) {
 	t.Parallel()
 	n, app := startLeaping(t, true, forgeWrites, forgeWrites, forgeWrites)
