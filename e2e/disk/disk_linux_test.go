@@ -283,6 +283,11 @@ func TestADamagedFileEndsInARecoveryOrAClearStop(t *testing.T) {
 		c, complaint := n.Connect(v), ""
 		Await(t, "a recovery from damage to "+path+", or a complaint", func() bool {
 			complaint = damageNamed.FindString(v.Logs())
+			for _, e := range b.Entries {
+				if v.StateOf(e.ID) == apiv1.Fate_STATE_UNKNOWN {
+					t.Fatalf("after damage to %s, a receipt of height %d is unknown", path, e.Height)
+				}
+			}
 			// The copy grows ever older, so the node may leap. It then votes before it has its history back.
 			status := v.Status()
 			return complaint != "" || status.GetVoting() && status.GetBackfillHeights() == 0 && b.ServedBy(c)

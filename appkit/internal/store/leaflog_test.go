@@ -18,6 +18,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/proof"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
 )
@@ -157,6 +158,34 @@ func TestAfterARestartOnlyRecentHeightsAreExported(t *testing.T) {
 	}
 	if _, err := s.Export(6, 0, 0); !errors.Is(err, protocol.ErrHeightNotKept) {
 		t.Errorf("an older height: %v", err)
+	}
+}
+
+// A roomyDisk always has so much room.
+type roomyDisk struct {
+	vfs.FS
+	free uint64
+}
+
+func (d roomyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.free}, nil
+}
+
+func TestTheLogKeepsItsHeightsWhileTheDiskHasRoom(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "proven reads are cut short while most of the disk is free")
+	const reach, heightBytes, last = 20, 10_000, 100
+	for times, report := range map[uint64]func(string, ...any){2 * roomShare: t.Errorf, roomShare / 2: bug.Errorf} {
+		options := optionsFor(roomyDisk{vfs.NewMem(), times * reach * heightBytes}, nil)
+		options.Reach = Reach{Heights: reach, Bytes: 1}
+		s := open(t, options)
+		for height := range last {
+			commit(t, s, model{"a": fmt.Sprintf("%*d", heightBytes, height)})
+			must.Do(s.saver.save())
+		}
+		if oldest := must.Get(s.Info()).Oldest; oldest > last-reach {
+			report("with room for %d such logs, it reaches %d heights back, and not %d", times, last-oldest, reach)
+		}
 	}
 }
 

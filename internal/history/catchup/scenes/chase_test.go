@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/history/catchup"
 	"tidewater.example/megablock/internal/history/catchup/catchuptest"
+	"tidewater.example/megablock/internal/history/catchup/pull"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -119,7 +120,15 @@ func dragging(count int, fixed time.Duration) answer {
 	}
 }
 
-func TestAPeerThatAnswersEverLaterCannotKeepANodeBehind(t *testing.T) {
+func TestAPeerThatAnswersEverLaterCannotKeepANodeBehind(t *testing.T) { chaseBesideDragger(t, drags) }
+
+// A call is overdue after 250 ms and a round trip, and a second one after twice as long. These delays end just before each of a node's limits.
+func TestAPeerThatKnowsANodesPatienceCannotKeepItBehind(t *testing.T) {
+	const overdue = 330 * time.Millisecond
+	chaseBesideDragger(t, []time.Duration{overdue * 9 / 10, overdue - time.Millisecond, 2 * overdue * 9 / 10, pull.LastChance * 9 / 10, pull.AttemptTimeout * 9 / 10})
+}
+
+func chaseBesideDragger(t *testing.T, drags []time.Duration) {
 	slow(t)
 	for name, signers := range map[string][]int{"it signs": {1, 2, 3}, "it signs nothing": {2, 3}} {
 		for _, drag := range drags {
