@@ -90,8 +90,19 @@ func (r reserve) on(dir string, now duty) uint64 {
 }
 
 // findDisks returns a directory on each file system at or below root, whether it is mounted or linked there.
-func findDisks(root string) (dirs []string) {
-	seen, level := map[any]bool{}, []string{"."}
+func findDisks(root string) []string {
+	seen := map[any]bool{}
+	return slices.DeleteFunc(dirsBelow(root), func(dir string) bool {
+		var stat syscall.Stat_t
+		known := syscall.Stat(filepath.Join(root, dir), &stat) != nil || seen[stat.Dev]
+		seen[stat.Dev] = true
+		return known
+	})
+}
+
+// dirsBelow returns root and the directories down to [mountDepth] below it, linked or not, the highest first.
+func dirsBelow(root string) (dirs []string) {
+	level := []string{"."}
 	for range mountDepth + 1 {
 		var below []string
 		for _, dir := range level {
@@ -100,9 +111,7 @@ func findDisks(root string) (dirs []string) {
 			if err != nil || !info.IsDir() {
 				continue
 			}
-			if device := info.Sys().(*syscall.Stat_t).Dev; !seen[device] {
-				seen[device], dirs = true, append(dirs, dir)
-			}
+			dirs = append(dirs, dir)
 			entries, _ := os.ReadDir(filepath.Join(root, dir))
 			for _, entry := range entries {
 				if !entry.Type().IsRegular() {

@@ -10,4 +10,9 @@
 
 A model-run test of that fix (anvil-2) found that it missed a disk below `data/`, and kept an archive with a read-only home from starting. It now notes every disk, and only warns if it cannot.
 
-**Tests.** `TestAnArchiveDoesNotBeginAnewWhileItsDiskIsNotMounted`, `TestAnArchiveDoesNotBeginAnewWithoutTheDiskOfItsHistory` and `TestAnArchiveStartsAlthoughItCannotNoteItsMounts`.
+A further model-run test (spanner-4) lost a receipt with a `data/history` that was a link to the mount point, and with a disk mounted over the directory from which it had been filled.
+The check had asked whether the data looked empty. It now refuses whenever a noted place is no longer a mount point, and notes each place where a disk is mounted twice.
+
+**Cost.** An archive whose data has left a disk for good, or whose home is on a machine with other mounts, starts only once `MOUNT` is removed. A bind mount within one file system is not noticed.
+
+**Tests.** `TestAnArchiveMissesADiskHoweverThatIsAttached`, `TestAnArchiveDoesNotBeginAnewWhileItsDiskIsNotMounted`, `TestAnArchiveDoesNotBeginAnewWithoutTheDiskOfItsHistory` and `TestAnArchiveStartsAlthoughItCannotNoteItsMounts`.
