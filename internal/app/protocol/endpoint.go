@@ -102,7 +102,7 @@ func isAbandoned(ctx context.Context, socket string) bool {
 	if info, err := os.Lstat(socket); err != nil || info.Mode().Type() != os.ModeSocket {
 		return false
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "unix", socket)
+	conn, err := new(net.Dialer).DialContext(context.WithoutCancel(ctx), "unix", socket) // It never waits, and a stop must not make the socket seem in use.
 	if err == nil {
 		conn.Close()
 	}

@@ -296,3 +296,18 @@ func benchmarkExecute(b *testing.B, client *Client) {
 		})
 	}
 }
+
+func TestAStopDuringTheStartDoesNotCallAnAbandonedSocketBusy(t *testing.T) {
+	t.Parallel()
+	dir := must.Get(os.MkdirTemp("/tmp", "socket")) //nolint:usetesting // A socket's path must be short.
+	defer os.RemoveAll(dir)
+	path := filepath.Join(dir, "app.sock")
+	killed := must.Get(net.ListenUnix("unix", &net.UnixAddr{Name: path}))
+	killed.SetUnlinkOnClose(false)
+	must.Do(killed.Close())
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	if !isAbandoned(stopped, path) {
+		t.Error("the socket seems in use")
+	}
+}
