@@ -173,11 +173,13 @@ func (s *Store) bridge(part format.Part, durable format.Height) (bool, error) {
 }
 
 // unchanged reports whether two heights show that those between have left an application as it was. The root of
-// one that takes only singles need not cover all its state, so the same segment must wait at the front of its queue.
+// one that takes only singles need not cover all its state, so it must have had no work either. The later record
+// says so under a charter. Before that, the same segment must wait at the front of its queue.
 func (s *Store) unchanged(part format.Part, from, to format.Height) (bool, error) {
 	var (
 		roots  [2]format.Hash
 		fronts [2]format.Height
+		busy   []format.Height
 	)
 	for i, height := range []format.Height{from, to} {
 		record, err := s.Record(height)
@@ -191,9 +193,14 @@ func (s *Store) unchanged(part format.Part, from, to format.Height) (bool, error
 		if err != nil {
 			return false, err
 		}
-		roots[i], fronts[i] = record.Manifest.App(part).Root, oldest[part]
+		progress, err := record.Progress(s.network())
+		if err != nil {
+			return false, err
+		}
+		roots[i], fronts[i], busy = record.Manifest.App(part).Root, oldest[part], progress.Busy
 	}
-	return roots[0] == roots[1] && (!s.network().Applications[part].SinglesOnly || fronts[0] == fronts[1] && fronts[0] > 0), nil
+	idle := int(part) < len(busy) && busy[part] <= from || fronts[0] == fronts[1] && fronts[0] > 0
+	return roots[0] == roots[1] && (idle || !s.network().Applications[part].SinglesOnly), nil
 }
 
 // cutHole cuts out the heights up to through, as far down as they are empty for all the applications that are not durable there.

@@ -305,12 +305,14 @@ func TestHistoryStaysBoundedWhileOnlyItsOwnCopyIsDown(t *testing.T) {
 // node may fare so in turn, and then none has the gap. But it must not pass a gap in which the application has run.
 func TestAnApplicationStepsOverTheGapOfANodeThatWasAwayDuringItsOutage(t *testing.T) {
 	const saved, down = 20, format.Part(1)
-	for name, c := range map[string]struct{ singlesOnly, waits, runs, cuts, bridges bool }{
+	for name, c := range map[string]struct{ singlesOnly, chartered, waits, runs, cuts, bridges bool }{
 		"its root is the same":                 {cuts: true, bridges: true},
 		"its root has changed":                 {runs: true, cuts: true},
 		"singles only, and the same one waits": {singlesOnly: true, waits: true, cuts: true, bridges: true},
 		"singles only, and one has run":        {singlesOnly: true, waits: true, runs: true, cuts: true},
 		"singles only, and none waits":         {singlesOnly: true},
+		"under a charter, and none waits":      {singlesOnly: true, chartered: true, cuts: true, bridges: true},
+		"under a charter, and one has run":     {singlesOnly: true, chartered: true, runs: true, cuts: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := historytest.Genesis(4, 2, window)
@@ -328,6 +330,10 @@ func TestAnApplicationStepsOverTheGapOfANodeThatWasAwayDuringItsOutage(t *testin
 				f.Retain(until, saved)
 				f.check(f.Prune())
 			}
+			if c.chartered {
+				heights = append(heights, chain.Next(chain.Adoption()))
+				f.add(heights[0])
+			}
 			for chain.Height() < saved+5 {
 				f.add(next(down, down))
 			}
@@ -340,6 +346,9 @@ func TestAnApplicationStepsOverTheGapOfANodeThatWasAwayDuringItsOutage(t *testin
 			}
 
 			if c.runs {
+				if c.chartered {
+					next(down)
+				}
 				if next(0); !c.singlesOnly { // The root of the other kind need not show it.
 					chain.Roots[down] = format.Hash{2}
 				}
@@ -361,7 +370,6 @@ func TestAnApplicationStepsOverTheGapOfANodeThatWasAwayDuringItsOutage(t *testin
 }
 
 func TestHistoryStaysBoundedWhileAnUnusedABCIApplicationIsDown(t *testing.T) {
-	bug := knownbug.Expect(t, "history grows without bound while a singles-only application is down and nothing waits for it")
 	const covered, durable, down = 100, 10, format.Part(1)
 	g := historytest.Genesis(4, 2, window)
 	g.Applications[down].SinglesOnly = true
@@ -372,7 +380,7 @@ func TestHistoryStaysBoundedWhileAnUnusedABCIApplicationIsDown(t *testing.T) {
 		f.check(f.Prune())
 		return chain.Height() - f.Base()
 	}
-	for chain.Height() < 5*covered {
+	for f.add(chain.Next(chain.Adoption())); chain.Height() < 5*covered; {
 		f.add(chain.Next(nil))
 	}
 	unused := held()
@@ -380,7 +388,7 @@ func TestHistoryStaysBoundedWhileAnUnusedABCIApplicationIsDown(t *testing.T) {
 		t.Errorf("a transaction waits for it, and %d heights are on the disk", used)
 	}
 	if unused > 2*covered {
-		bug.Errorf("the retention covers %d heights, and %d are on the disk", covered, unused)
+		t.Errorf("the retention covers %d heights, and %d are on the disk", covered, unused)
 	}
 }
 

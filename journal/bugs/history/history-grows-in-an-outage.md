@@ -30,15 +30,17 @@ used to find that work on its peers, and now needs an archive or a copy of the s
 or has an application that cannot import, needs the archive. An archive, or a node whose `singles_only` application has not answered since it started, waits 10 s before its snapshot.
 After a restart a node does not know what the application had saved, so it keeps what it has from before the outage, and copies those batches once.
 
-**Still open.** These tests are expected to fail. Nothing is lost in any.
+**Still open.** This test is expected to fail. Nothing is lost.
 
 - A node whose own copy has missed work that the others ran keeps every height since: `TestHistoryStaysBoundedWhileOnlyItsOwnCopyIsDown`. Its own history does not show that anybody has saved that work. An application that runs on for long without
   saving, and then dies everywhere, looks the same to each node, so to prune on that evidence would delete the only way back. A cure needs the other validators' word on where their copies are durable, and would still not help one that cannot import. It was not built.
-- No hole is cut for a `singles_only` application for which nothing waits, for lack of the evidence above: `TestHistoryStaysBoundedWhileAnUnusedABCIApplicationIsDown`. Any transaction for it ends that. To go by its root alone could skip blocks that its app hash does not cover.
 
-**Tried for the unused application.** The node's own state noted, for each `singles_only` application, the last height that had settled its work, and equal notes at both ends were the evidence for a gap. That is some 40 lines.
+**Tried for an unused `singles_only` application,** for which no hole was cut, for lack of the evidence above. The node's own state noted, for each `singles_only` application, the last height that had settled its work, and equal notes at both ends were the evidence for a gap. That is some 40 lines.
 The test's history then stayed bounded, and a gap in which the application had run was still not bridged. But the note is under the node's root, so it changes that root at every height of any network that has such an application.
 A real node with the change did not start on a home of the release before ("restore the node's state: malformed encoding"), and no old height would replay. That is worse than a disk which one transaction saves, so it was left out.
 It is the fix to take with the next change of format. A field of the genesis could switch it on, but would help no network that exists. Without a change of format, only the peers' word is left as evidence for a gap, which takes a new message. That was not built.
+
+**Mended since (K13).** The first charter brought that note, and nothing read it. A gap now counts as idle if the record at its top says that the application's last work lies at its bottom or below.
+`TestHistoryStaysBoundedWhileAnUnusedABCIApplicationIsDown` passes, and `TestAnApplicationStepsOverTheGapOfANodeThatWasAwayDuringItsOutage` has a gap with work and one without. A network that has yet to adopt its charter keeps the old rule.
 
 An archive also stayed out while an application was down. [That is fixed](../execution/archive-waited-for-a-dead-application.md).
