@@ -203,4 +203,5 @@ func TestANodeHaltsBesideAnApplicationThatCanNeitherImportNorReplay(t *testing.T
 	logged := func(text string) bool { return strings.Contains(ReadFile(t, follower.Home.Path("node.log")), text) }
 	Await(t, "the failed import", func() bool { return logged("failed to import a state beyond halt_height") })
 	Await(t, "the halt to end", func() bool { return logged("counter can neither replay to the halt height") })
+	WantText(t, follower.Process.AwaitExit(t), "exit status 1")
 }

@@ -27,7 +27,7 @@ type child struct {
 	process supervise.Process
 	socket  string
 	config  format.Hash // that it was started with
-	stop    context.CancelFunc
+	stop    context.CancelCauseFunc
 	stopped chan struct{}
 	err     error // how its last run ended, once it has stopped
 }
@@ -47,14 +47,14 @@ func (cs *children) keep(name string, process *supervise.Process, socket string,
 				return
 			}
 		}
-		c.stop()
+		c.stop(nil)
 		<-c.stopped
 		delete(cs.kept, name)
 	}
 	if process == nil {
 		return
 	}
-	ctx, stop := context.WithCancel(context.Background())
+	ctx, stop := context.WithCancelCause(context.Background())
 	c := &child{process: *process, socket: socket, config: config, stop: stop, stopped: make(chan struct{})}
 	cs.kept[name] = c
 	go func() {
@@ -63,11 +63,19 @@ func (cs *children) keep(name string, process *supervise.Process, socket string,
 	}()
 }
 
+// kill ends an application at once, and waits for that.
+func (cs *children) kill(name string) {
+	if c := cs.kept[name]; c != nil {
+		c.stop(supervise.ErrKill)
+	}
+	cs.keep(name, nil, "", format.Hash{})
+}
+
 // stop ends them all, and waits for that. A later keep starts a new process.
 func (cs *children) stop() {
 	cs.ended, cs.kept = cs.kept, map[string]*child{}
 	for _, c := range cs.ended {
-		c.stop()
+		c.stop(nil)
 	}
 	for _, c := range cs.ended {
 		<-c.stopped

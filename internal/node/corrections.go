@@ -18,16 +18,37 @@ import (
 
 var errNewConfig = errors.New("the council has corrected an application's config")
 
+// configMark is a file in a corrected application's directory, so that it goes with any copy. It names the config that the data is for.
+const configMark = "megablock.config"
+
+// markEvery is how soon a directory that was emptied beside the running node has its mark again.
+const markEvery = time.Second
+
 // followCorrections ends the run once the book has a config that the applications were not started with.
 func (n *node) followCorrections(ctx context.Context) error {
+	var marking <-chan time.Time
+	if n.corrections > 0 {
+		marking = time.Tick(markEvery)
+	}
 	for changed := n.book.Changed(); n.book.Corrections() == n.corrections; changed = n.book.Changed() {
 		select {
 		case <-changed:
+		case <-marking:
+			n.marked.Range(func(dir, config any) bool {
+				if _, err := os.Lstat(filepath.Join(dir.(string), configMark)); errors.Is(err, fs.ErrNotExist) {
+					_ = markConfig(dir.(string), config.(format.Hash)) // The directory may be gone too, or its disk full.
+				}
+				return true
+			})
 		case <-ctx.Done():
 			return nil
 		}
 	}
 	return errNewConfig
+}
+
+func markConfig(dir string, config format.Hash) error {
+	return wholefile.Write(filepath.Join(dir, configMark), []byte(config.String()), 0o600)
 }
 
 // configOf returns the hash of the config that an application starts from.
@@ -37,14 +58,18 @@ func (s *settings) configOf(part format.Part) format.Hash {
 }
 
 // shelveOutdated moves aside what a corrected application has stored under another config, since it would start from that.
-// Such data holds no more than a first state. A file beside the directory names the config that it is for.
-func (n *node) shelveOutdated(name string, config format.Hash) error {
+// Such data holds no more than a first state.
+func (n *node) shelveOutdated(name string, config format.Hash) (err error) {
 	dir := n.data.Application(name)
-	mark := dir + ".config"
-	if noted, err := os.ReadFile(mark); string(noted) == config.String() || err != nil && !errors.Is(err, fs.ErrNotExist) {
+	defer func() {
+		if err == nil {
+			n.marked.Store(dir, config)
+		}
+	}()
+	if noted, err := os.ReadFile(filepath.Join(dir, configMark)); string(noted) == config.String() || err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	n.children.keep(name, nil, "", config)
+	n.children.kill(name) // It has never run anything, may hang, and the chain waits for this node.
 	if err := durable.MakeDir(vfs.Default, dir); err != nil {
 		return err
 	}
@@ -64,5 +89,8 @@ func (n *node) shelveOutdated(name string, config format.Hash) error {
 	if err := durable.SyncDir(vfs.Default, dir); err != nil {
 		return err
 	}
-	return wholefile.Write(mark, []byte(config.String()), 0o600)
+	if _, err := os.Lstat(filepath.Join(dir, shelf)); err == nil {
+		n.log.Warn("an application's data is of a config that the council has replaced, and was moved aside", "application", name, "dir", filepath.Join(dir, shelf))
+	}
+	return markConfig(dir, config)
 }

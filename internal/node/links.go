@@ -36,9 +36,10 @@ const (
 type strangerError struct{ error }
 
 // findSettings is [loadSettings], for a home that may lack the links which explain it.
-func findSettings(ctx context.Context, home config.Home, log *slog.Logger) (*settings, error) {
-	s, err := loadSettings(home)
-	if _, stranger := errors.AsType[strangerError](err); !stranger && (err != nil || len(s.awaited()) == 0) {
+// A node that reopens has been following the chain, and its peers may all be reopening too.
+func findSettings(ctx context.Context, home config.Home, kept *inForce, log *slog.Logger) (*settings, error) {
+	s, err := settingsWith(home, kept)
+	if _, stranger := errors.AsType[strangerError](err); !stranger && (err != nil || kept != nil || len(s.awaited()) == 0) {
 		return s, err
 	}
 	if s.awaitsCharter(err) {
@@ -50,7 +51,7 @@ func findSettings(ctx context.Context, home config.Home, log *slog.Logger) (*set
 	if err := errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
 	}
-	return loadSettings(home)
+	return settingsWith(home, kept)
 }
 
 // awaitsCharter reports whether the error of [loadSettings] is that of a validator's home, neither of whose keys any known charter has.

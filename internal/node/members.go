@@ -25,7 +25,12 @@ var networkMarks = map[openness.Verdict]string{
 	openness.Doubted: "A validator serves only members, and too few others have answered.\n",
 }
 
-func (n *node) markMembers() error { return markMembers(n.home, n.config.API) }
+func (n *node) markMembers() error {
+	if n.inForce.Load().unlisted {
+		return nil
+	}
+	return markMembers(n.home, n.config.API)
+}
 
 // markMembers sees that a node which has served only members serves anyone only if its operator
 // says so. A config.toml that has lost its last lines lists none, and cannot be told from an edited one.
@@ -91,7 +96,7 @@ func (d *doorman) amend(change func(*terms)) bool {
 
 // guard sets the API's audience before it runs, and adds the services that keep it current.
 func (n *node) guard(server *api.Server) {
-	d := &doorman{terms: terms{config: n.config.API, network: openness.Open}, server: server}
+	d := &doorman{terms: terms{config: n.config.API, unlisted: n.inForce.Load().unlisted, network: openness.Open}, server: server}
 	if n.isValidator() {
 		openness.Answer(n.network, server.ServesAnyone)
 		n.relay.SpeakFor(server)

@@ -51,7 +51,10 @@ func (n *node) readPass() (*pass.Pass, error) {
 }
 
 func (n *node) loadPass() (err error) {
-	if n.pass, err = n.readPass(); n.pass != nil && n.config.History.Archive {
+	if n.pass, err = n.readPass(); n.pass == nil && n.kept != nil && !n.isValidator() {
+		n.pass, err = n.kept.pass, nil
+	}
+	if n.note(func(f *inForce) { f.pass = n.pass }); n.pass != nil && n.config.History.Archive {
 		return fmt.Errorf("an archive must be listed in the validators' mesh.followers, or they would prune what it lacks: have it listed, and remove %s", n.home.PassFile())
 	}
 	return err
@@ -108,6 +111,7 @@ func (n *node) followPass(ctx context.Context) error {
 	for held, warned := n.pass, (time.Time{}); wait.Sleep(ctx, reloadEvery); {
 		if p, _ := n.readPass(); p != nil && !bytes.Equal(p.Bytes, held.Bytes) {
 			held = p
+			n.note(func(f *inForce) { f.pass = p })
 			n.log.Info("the pass has been renewed", "expiry", p.Expiry)
 			if err := n.mesh.SetCredential(p.Bytes); err != nil {
 				return err

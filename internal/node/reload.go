@@ -36,6 +36,11 @@ func (n *node) reload(ctx context.Context, d *doorman) error {
 			continue
 		}
 		if err == nil {
+			for name, section := range c.Applications {
+				if _, added := n.book.Network().Part(name); !added {
+					n.noteSection(name, section)
+				}
+			}
 			err = n.apply(c, d)
 		}
 		if err == nil {
@@ -76,6 +81,7 @@ func (n *node) apply(c config.Config, d *doorman) error {
 	if err == nil {
 		if err = markMembers(n.home, c.API); err != nil && len(c.API.Members) == 0 {
 			d.amend(func(t *terms) { t.config.Members, t.unlisted = nil, true })
+			n.note(func(f *inForce) { f.config.API.Members, f.unlisted = nil, true })
 		}
 	}
 	if err == nil {
@@ -84,6 +90,11 @@ func (n *node) apply(c config.Config, d *doorman) error {
 	if err != nil {
 		return err
 	}
+	n.note(func(f *inForce) {
+		listen := f.config.API.Listen
+		f.config.API, f.config.Mesh.Followers, f.unlisted, f.certificate = c.API, c.Mesh.Followers, false, certificate
+		f.config.API.Listen = listen
+	})
 	d.server.SetOrigins(c.API.Origins)
 	if d.amend(func(t *terms) { t.config, t.unlisted = c.API, false }) {
 		n.log.Info("whom the API serves has changed", "members", len(c.API.Members), "anyone", d.server.ServesAnyone())
@@ -118,7 +129,12 @@ func (n *node) openTLS() error {
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.certificate.Load(), nil },
 		MinVersion:     tls.VersionTLS12,
 	}
-	certificate, err := n.loadCertificate(n.config.API)
+	var err error
+	certificate := n.inForce.Load().certificate
+	if certificate == nil {
+		certificate, err = n.loadCertificate(n.config.API)
+		n.note(func(f *inForce) { f.certificate = certificate })
+	}
 	n.certificate.Store(certificate)
 	return err
 }

@@ -1,13 +1,17 @@
 package node
 
 import (
+	"crypto/tls"
 	"errors"
+	"maps"
 	"sync/atomic"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/consensus/engine"
 	"tidewater.example/megablock/internal/lane"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/relay/pass"
 )
 
 // drainHeights is how long before it steps out a validator takes no new work. By then what it
@@ -19,6 +23,35 @@ var errNewKeys = errors.New("the charter has replaced this validator's keys by t
 // reopens reports whether a run has ended only because the node must be put together anew.
 func reopens(err error) bool {
 	return errors.Is(err, errNewKeys) || errors.Is(err, errNewConfig) || errors.Is(err, genesis.ErrNoRoom)
+}
+
+// inForce is what a node runs with: its files as of its start, and what it has since taken from them. A reopening
+// keeps that, since it comes on all nodes at once, and a file may be faulty or meant for the next restart.
+type inForce struct {
+	config      config.Config
+	unlisted    bool // see [terms]
+	certificate *tls.Certificate
+	pass        *pass.Pass
+}
+
+// note records a change of what is in force.
+func (n *node) note(change func(*inForce)) {
+	for {
+		old := n.inForce.Load()
+		changed := *old
+		if change(&changed); n.inForce.CompareAndSwap(old, &changed) {
+			return
+		}
+	}
+}
+
+// noteSection keeps an application's section, for one that the council has added since the start, or may add.
+func (n *node) noteSection(name string, section config.Application) {
+	n.note(func(f *inForce) {
+		sections := map[string]config.Application{}
+		maps.Copy(sections, f.config.Applications)
+		sections[name], f.config.Applications = section, sections
+	})
 }
 
 // stepsOut reports whether a slot's validator should take no new work once a height is decided, unless it holds

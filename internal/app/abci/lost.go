@@ -14,10 +14,10 @@ var (
 	errRunsOtherwise = errors.New("if the program has been upgraded, start the earlier one again, and have it save")
 )
 
-// refill builds the block last from a copy, if the state has no files at all. An archive's may be all that has its past, so that waits for them.
+// refill builds the block last from a copy, if the state has no files at all. A copy has all the past that an archive's files had then.
 func (a *Adapter) refill(last int64) error {
 	usable := slices.DeleteFunc(slices.Clone(a.copies), func(block int64) bool { return block > last || !hasFiles(a.copyDir(block)) })
-	if len(usable) == 0 || hasFiles(a.stateDir()) || a.config.Strict || a.config.Archive {
+	if len(usable) == 0 || hasFiles(a.stateDir()) || a.config.Strict {
 		return nil
 	}
 	start := slices.Max(usable)

@@ -121,13 +121,42 @@ func TestALateSaverWithoutSnapshotsStartsAfterAnUpgrade(t *testing.T) {
 	wantStart(t, config, bug.Errorf)
 }
 
+// startBereftArchive opens as an archive's an old application that has lost state/, and perhaps its copy.
+func startBereftArchive(t *testing.T, hasCopy bool, fail func(string, ...any)) {
+	r, _ := startOld(t, savingEvery(1), shortDir(t))
+	check(t, errors.Join(r.close(), os.RemoveAll(r.stateDir())))
+	if !hasCopy {
+		check(t, os.RemoveAll(r.copyDir(r.copies[0])))
+	}
+	config := r.config
+	config.Archive = true
+	wantStart(t, config, fail)
+}
+
 func TestAnArchivesOldApplicationThatLosesItsFilesReturnsByItself(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	bug := knownbug.Expect(t, "an archive's ABCI application that is older than its journal stays down if it loses its files")
-	r, _ := startOld(t, savingEvery(1), shortDir(t))
-	check(t, errors.Join(r.close(), os.RemoveAll(r.stateDir())))
-	config := r.config
-	config.Archive = true
-	wantStart(t, config, bug.Errorf)
+	startBereftArchive(t, true, t.Errorf)
+}
+
+func TestAnArchivesOldApplicationWithoutACopyReturnsByItself(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	startBereftArchive(t, false, knownbug.Expect(t, "an archive's ABCI application that is older than its journal stays down if it loses its files and has no copy").Errorf)
+}
+
+func TestAnAdapterReportsNoHeightOfAnotherGenesis(t *testing.T) {
+	p, dir := savingEvery(1), shortDir(t)
+	r := p.start(t, dir)
+	r.advance(2)
+	check(t, r.close())
+	config := p.config(dir)
+	config.Genesis.Network = "another"
+	if a, err := Open(t.Context(), config); err == nil {
+		t.Error("it starts on another chain's data")
+		check(t, a.Close())
+	}
+	if height := p.start(t, dir).info().Height; height != 2 {
+		t.Errorf("with its own genesis it is at height %d", height)
+	}
 }

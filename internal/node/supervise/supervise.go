@@ -45,6 +45,9 @@ const (
 	maxLogMiB = 16
 )
 
+// ErrKill, as the cause of a context's end, has a child killed whatever its grace.
+var ErrKill = errors.New("the process has nothing to save")
+
 // A Process describes a child.
 type Process struct {
 	Name    string
@@ -140,7 +143,7 @@ func (p Process) run(ctx context.Context, output *lumberjack.Logger) (stopped bo
 		return false, fmt.Errorf("%s ended: %w", p.Name, err)
 	case <-ctx.Done():
 	}
-	if p.Grace == NoGrace {
+	if p.Grace == NoGrace || errors.Is(context.Cause(ctx), ErrKill) {
 		signalGroup(syscall.SIGKILL)
 	}
 	signalGroup(syscall.SIGTERM)

@@ -22,10 +22,10 @@ The last is worse than the bug. An empty directory does not show that the files 
 - If files turn up meanwhile, the adapter starts again and tries them.
 - The journal notes the inode of the directory that is being built. A start that finds another one there keeps it, where it used to delete a backup that the operator had moved in.
 
-An archive does neither of the first two, since its files may be all that has its past.
+An archive takes no snapshot, since its files may be all that has its past. At first it took no copy either. But a copy has all the past that the files had, and the journal the rest, so it now does: `TestAnArchivesOldApplicationThatLosesItsFilesReturnsByItself`.
 
 **Cost.** One field in `Info`. Directories that the operator must delete.
 
-**Still open.** With neither a copy nor a snapshot that over a third confirm, nothing has the state.
+**Still open.** With neither a copy nor a snapshot that over a third confirm, nothing has the state. An archive whose application takes snapshots has no copy, and waits: `TestAnArchivesOldApplicationWithoutACopyReturnsByItself` is expected to fail. To copy an archive's whole state at each restart would stall it for too long.
 
 **Tests.** `TestAnOldApplicationThatLosesItsFilesReturnsByItself`, `TestAnOldApplicationWithoutSnapshotsReturnsFromItsCopy`, `TestAStartKeepsABackupThatHasReplacedAnUnfinishedState`, `TestAnABCIApplicationThatItsJournalCannotBringBackTakesASnapshot`.

@@ -28,3 +28,11 @@ that copy stays down until a quorum of others has named the root, or its data is
 
 **Deleting the old data did not help until the node was restarted too.** The replica waited for the chain to reach the data's height, and did not look at the process meanwhile. It now watches for a restart there, as it does between heights:
 `TestANodeNoticesThatAnApplicationsOldDataIsDeleted`.
+
+## Another chain's data
+
+That wait also met an ABCI application with the data of another genesis, which the kit has always refused. The adapter now marks its directory with a hash of the genesis's name, time and validators, and does not start on another's. It then holds up only itself: `TestAnAdapterReportsNoHeightOfAnotherGenesis`.
+A directory from an earlier release gets the mark of its next start.
+
+No program can end the wait for an application that does report a height. The node sees the same if that height is this chain's, and it has lost its history while the application has not. If a third of the power see that, a new first height would void final receipts.
+`TestAnApplicationWithAnotherChainsDataHoldsUpOnlyItself` shows that limit, with a chain that is started over from the same genesis.

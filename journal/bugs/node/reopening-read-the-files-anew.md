@@ -1,0 +1,16 @@
+# A correction of a config ended nodes, or kept them away
+
+**Found by** a model-run test of format 3 at 720fe602 (spanner-1, spanner-2, spanner-2b and spanner-3).
+
+**How it showed.** The council's correction of a config has every node reopen at one height.
+
+| Find | What happened | Cause | Fix |
+|---|---|---|---|
+| spanner-1 | A node that ran on with a slip in `config.toml` exited, and two of four halted the chain. A `data` that was meant for the next restart took effect. | A reopening read the home anew. | Any reopening keeps the settings in force: those of the start, what a reload has applied, the sections of added applications, the certificate, and the pass. A member that a cut file has revoked stays so. |
+| spanner-2 | The chain stood for 10 s if the old program hung. | The node waited out its grace before it opened the mesh. | That program has never run anything, so it is killed. |
+| spanner-2b | It stood for 12 s beside a paused validator. | A section for a coming application had the node ask every peer for links first. | A node that reopens has been following the chain, and does not ask. |
+| spanner-3 | A backup from before the correction never started, and a good copy in a new `data/` was moved aside without a word. | The mark of the config lay beside the directory. | It lies within. A running node puts it back within a second if the directory is emptied, and a move is logged. |
+
+**Cost.** A corrected application finds the file `megablock.config` in its directory.
+
+**Tests.** `TestACorrectionKeepsTheSettingsThatTheNodeRunsWith`, `TestACorrectionKillsAProgramThatHangs`, `TestTheMarkOfACorrectionGoesWithTheApplicationsDirectory`, `TestAReopeningNodeAsksNoPeerForLinks`.
