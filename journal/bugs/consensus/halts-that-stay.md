@@ -1,6 +1,6 @@
-# Three halts of consensus that stay open
+# Three halts of consensus, of which two stay
 
-Each has a test that is expected to fail, and an entry among the README's known issues.
+Each of those has a test that is expected to fail, and an entry among the README's known issues.
 
 **Found by.** The review of b06c467: the first by its audit with real processes, though the documents had admitted it, and the other two with tests of consensus.
 
@@ -11,5 +11,4 @@ The liars then answer as if it were open, and a certificate in a client's hands 
 **A crash in the second height of an abstention** (`TestACrashInTheSecondHeightOfAnAbstentionIsNoHalt`). There the key can have signed only in round 0, so the rest of that height need not be barred.
 A fix that barred only that round passed the test. It was taken out again: it closes a window of one block interval, and would put openings, the most delicate part of a recovery, into every ordinary wipe.
 
-**A missed turn with very unequal powers** (`TestAMissedTurnCostsLittleWhileSmallValidatorsAreDown`). Nobody proposes twice before all have once, and each late round rests longer, so the height takes time that is quadratic in the number of small validators that are down. It does end.
-To put everyone back into the draw once two thirds of the power have been drawn passed the test. It was left out, since it changes who proposes, and gives up that each validator has a turn in n rounds.
+**A missed turn with very unequal powers** has [since been mended](small-validators-cost-minutes.md).
