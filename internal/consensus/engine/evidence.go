@@ -21,6 +21,7 @@ import (
 )
 
 // An Equivocation proves that a validator signed two blocks for one position.
+// If its file has become unreadable, it has neither a height nor a proof.
 type Equivocation struct {
 	Validator int           `json:"validator"` // its index in the genesis
 	Height    format.Height `json:"height"`
@@ -81,11 +82,13 @@ func openEvidence(fs vfs.FS, dir string, rosters *rosters, record *blame.Record,
 		if err != nil {
 			return nil, err
 		}
-		if saved := new(Equivocation); json.Unmarshal(data, saved) == nil {
-			saved.Validator = validator
-			e.place(saved)
-			e.caught = append(e.caught, *saved)
+		saved := new(Equivocation)
+		if json.Unmarshal(data, saved) != nil {
+			*saved = Equivocation{Step: "statement"}
 		}
+		saved.Validator = validator
+		e.place(saved)
+		e.caught = append(e.caught, *saved)
 	}
 	return e, nil
 }
@@ -141,6 +144,7 @@ func (e *evidence) report(validator int, at signer.Position, proof [2]Signed) {
 	}
 	e.proven[validator] = appendBounded(e.proven[validator], at, maxHeard)
 	e.metrics.equivocations.Inc()
+	e.caught = slices.DeleteFunc(e.caught, func(c Equivocation) bool { return c.Validator == validator && c.Height == 0 })
 	keyAt := func(height format.Height) format.Address { return e.at(height).members[validator].ConsensusKey }
 	if slices.ContainsFunc(e.caught, func(c Equivocation) bool { return c.Validator == validator && keyAt(c.Height) == keyAt(at.Height) }) {
 		return

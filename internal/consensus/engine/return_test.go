@@ -2,6 +2,7 @@ package engine
 
 import (
 	"encoding/json"
+	"log/slog"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/mesh/blame"
 )
 
 func TestASignerThatHangsDoesNotPassForVoting(t *testing.T) {
@@ -104,5 +106,22 @@ func TestADamagedProofOfEquivocationShowsNoOtherHeight(t *testing.T) {
 	check(t, durable.ReplaceFile(disk, path, must.Get(json.Marshal(damaged))))
 	if caught := must.Get(openEvidence(disk, "evidence", r.rosters, nil, nil, nil)).list(); len(caught) != 1 || caught[0].Height != 5 {
 		t.Errorf("it shows %d offences, and not the one at height 5", len(caught))
+	}
+}
+
+func TestAnEquivocationOutlastsTheLossOfItsProof(t *testing.T) {
+	r, disk := newRoster(testGenesis(1, 1)), vfs.NewMem()
+	open := func() *evidence {
+		log := slog.New(slog.DiscardHandler)
+		return must.Get(openEvidence(disk, "evidence", r.rosters, blame.New(r.genesis, log, nil), log, newMetrics(nil)))
+	}
+	check(t, durable.ReplaceFile(disk, open().path(1), []byte("{\x00")))
+	e := open()
+	if caught := e.list(); len(caught) != 1 || caught[0].Validator != 1 {
+		t.Fatalf("it shows %v", caught)
+	}
+	e.report(1, signer.Position{Height: 5}, [2]Signed{})
+	if caught := e.list(); len(caught) != 1 || caught[0].Height != 5 {
+		t.Errorf("after another offence it shows %v", caught)
 	}
 }
