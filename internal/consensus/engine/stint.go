@@ -19,7 +19,7 @@ import (
 // A stint is what a memo holds of one.
 type stint struct {
 	Number uint64
-	// Any other above Since is news. That is Number, or zero if the memo is older than the key's first stint.
+	// Any other above Since is news. That is Number, unless the memo was made without a stint: then it is this machine's last, or zero.
 	Since uint64
 }
 
@@ -81,12 +81,18 @@ func (v *voter) hearStints(shown []wire.Stint) {
 	for _, s := range shown {
 		signedBy := func(key format.Address) bool { return ed25519.Verify(key[:], s.SignBytes(e.chainID), s.Signature[:]) }
 		if s.Number > o.Since && s.Number != o.Number && slices.ContainsFunc(v.nodeKeys(), signedBy) {
-			e.greeting.beginAnew()
-			o.stint = stintAfter(max(s.Number, o.Number), e.clock.wall())
-			e.log.Warn("the key has been started on another machine, or the clock has gone back, so this start counts as a reboot")
-			v.wake.Ring()
+			v.voidMemo(s.Number)
 		}
 	}
+}
+
+// voidMemo begins a stint above another machine's. The lock of [ownStint] is held.
+func (v *voter) voidMemo(other uint64) {
+	e, o := v.engine, &v.stint
+	e.greeting.beginAnew()
+	o.stint = stintAfter(max(other, o.Number), e.clock.wall())
+	e.log.Warn("the key has been started on another machine, or the clock has gone back, so this start counts as a reboot")
+	v.wake.Ring()
 }
 
 // awaitsStints reports whether the key is a quorum by itself, and so must ask its peers although it needs none. It waits

@@ -25,12 +25,25 @@ type failBack struct {
 	skew      time.Duration // of the spare's clock
 	unused    bool          // the first machine has never run
 	unreached bool          // the spare never reaches that honest validator
+	format3   bool
+	emptied   bool // that validator loses the engine's directory before the first machine starts
+	gone      bool // the spare's operator recovers it, and names that validator as gone
+}
+
+// hasPrevoted returns whether its last prevote is in the first round of a height.
+func (s *seat) hasPrevoted(height format.Height) func() bool {
+	return func() bool {
+		return s.voter.signer.Record().Signed[signer.Prevote].Position == signer.Position{Height: height, Step: signer.Prevote}
+	}
 }
 
 func (f failBack) signsAgain(t *testing.T) (again bool) {
 	const honest, victim, absent, liar = 0, 1, 2, 3
 	const last format.Height = 30
 	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		if f.format3 {
+			a.useFormat3()
+		}
 		first, spare := a.seats[victim], &seat{fs: vfs.NewMem(), chain: &fakeChain{self: victim}}
 		var healed atomic.Bool
 		a.withhold = func(_, _ int, s signer.Statement) bool { return s.Height == last && !healed.Load() }
@@ -40,6 +53,9 @@ func (f failBack) signsAgain(t *testing.T) (again bool) {
 		must.Get(a.seats[honest].Await(t.Context(), 5))
 		a.stop(victim)
 		a.setCut(func(from, to int) bool { return f.unreached && from == victim && to == honest })
+		if f.gone {
+			check(t, signer.Recover(spare.fs, "signer", []int{honest}))
+		}
 		a.mu.Lock()
 		a.seats[victim] = spare
 		a.mu.Unlock()
@@ -47,25 +63,23 @@ func (f failBack) signsAgain(t *testing.T) (again bool) {
 		run := a.open(victim)
 		spare.voter.stint.stint = stintAfter(0, spare.clock.wall())
 		run()
-		prevotes := func(s *seat) func() bool {
-			return func() bool {
-				return s.voter.signer.Record().Signed[signer.Prevote].Position == signer.Position{Height: last, Step: signer.Prevote}
-			}
-		}
-		if !a.within(time.Minute, prevotes(spare)) {
+		if !a.within(time.Minute, spare.hasPrevoted(last)) {
 			t.Fatalf("the script has failed: %s", spare.Status().Reason)
 		}
 
 		synced := a.seats[honest].fs.CrashClone(vfs.CrashCloneCfg{})
 		a.stop(honest, victim, absent, liar)
 		a.seats[honest].fs, a.seats[honest].boot.fs = synced, synced
+		if f.emptied {
+			check(t, synced.RemoveAll("engine"))
+		}
 		a.setCut(nil)
 		a.traitor(liar)
 		a.start(honest)
 		a.moveTo(victim, first)
-		again = a.within(2*witnessPatience, prevotes(first))
+		again = a.within(2*witnessPatience, first.hasPrevoted(last))
 		a.moveTo(victim, first) // A kill must not end the doubt.
-		if again = again || a.within(2*witnessPatience, prevotes(first)); again {
+		if again = again || a.within(2*witnessPatience, first.hasPrevoted(last)); again {
 			return
 		}
 		healed.Store(true)
@@ -82,18 +96,10 @@ func (f failBack) signsAgain(t *testing.T) (again bool) {
 
 func TestAKeyDoesNotSignAgainWhatItHasSignedOnASpareMachine(t *testing.T) {
 	t.Parallel()
-	for _, f := range []failBack{{}, {skew: -time.Hour}, {unused: true}} {
+	for _, f := range []failBack{{}, {skew: -time.Hour}, {unused: true}, {emptied: true}} {
 		if f.signsAgain(t) {
 			t.Errorf("%+v: it has signed there again", f)
 		}
-	}
-}
-
-func TestAFailBackIsNoticedAlthoughOnlyALiarHasMetBothMachines(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, "the quorums of a spare and of the first machine may share only liars")
-	if (failBack{unreached: true}).signsAgain(t) {
-		bug.Errorf("it has signed there again")
 	}
 }
 
@@ -170,7 +176,6 @@ func TestAKeyThatIsAQuorumByItselfAsksItsPeersAfterAFailBack(t *testing.T) {
 
 func TestAnUpgradeAfterGoingBackToAnEarlierReleaseIsNoReboot(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "a memo without a stint takes the machine's own former stint for a spare's")
 	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
 		s := a.seats[1]
 		a.start(0, 1, 2)
@@ -180,7 +185,7 @@ func TestAnUpgradeAfterGoingBackToAnEarlierReleaseIsNoReboot(t *testing.T) {
 		earlier.Stint = stint{}
 		must.Get(earlier.write(s.memo()))
 		if a.start(1); !a.advancesWithin(2 * witnessPatience) {
-			bug.Errorf("the chain stands")
+			t.Error("the chain stands")
 		}
 	})
 }

@@ -12,4 +12,9 @@
 
 **Tests.** `TestAKeyDoesNotSignAgainWhatItHasSignedOnASpareMachine`, `TestALiarCannotVoidAMemoWithAStint`.
 
-**Still open.** `TestAFailBackIsNoticedAlthoughOnlyALiarHasMetBothMachines` is expected to fail.
+## A spare that only liars and absent validators had met
+
+Stints left a spare that comes in by a fresh block, and one whose peers then lose `data/`. Under format 3 such a spare now [commits a fence](../../decisions/stints.md#the-fence) first, and peers keep both in `signer/`.
+`TestAFailBackIsNoticedAlthoughOnlyALiarHasMetBothMachines` shows the second signature under format 2, and none under format 3. `TestAKeyIsNotHeldBackByItsOwnFence` and `TestALiarCannotVoidAMemoWithAFence` test that it halts nothing.
+
+**Still open.** `TestAFailBackIsNoticedAfterItsOnlyWitnessHasBeenWiped` is expected to fail. So is `TestAFailBackIsNoticedByAValidatorThatWasNamedAsGone`, which is a limit.

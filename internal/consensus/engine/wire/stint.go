@@ -3,6 +3,7 @@ package wire
 import (
 	"crypto/ed25519"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
 )
 
@@ -60,4 +61,17 @@ func readShownStints(r *codec.Reader) (stints []Stint) {
 		r.Fail("no stints")
 	}
 	return stints
+}
+
+// fenceMark begins the optional end of an answer, after what [stintMark] begins.
+const fenceMark = 'F'
+
+func readFence(r *codec.Reader) (fence format.Height) {
+	if !r.Skip(fenceMark) {
+		return 0
+	}
+	if fence = format.Height(r.Uint()); fence == 0 {
+		r.Fail("not a fence")
+	}
+	return fence
 }

@@ -80,6 +80,7 @@ func FuzzAnswer(f *testing.F) {
 		Proposal:     proposal,
 		Witnessed:    &vote,
 		Stints:       []Stint{{Number: 5}},
+		Fence:        7,
 	}
 	fuzz(f, answer, ParseAnswer, func(t *testing.T, a Answer) {
 		if a.Valid != nil {

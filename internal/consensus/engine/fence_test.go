@@ -1,0 +1,136 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/internal/base/durable"
+	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+func TestAFailBackIsNoticedAlthoughOnlyALiarHasMetBothMachines(t *testing.T) {
+	t.Parallel()
+	for _, f := range []failBack{{}, {unused: true}, {emptied: true}} {
+		if f.unreached, f.format3 = true, true; f.signsAgain(t) {
+			t.Errorf("%+v: it has signed there again", f)
+		}
+	}
+	if !(failBack{unreached: true}).signsAgain(t) {
+		t.Error("the script has failed: it needs no fence")
+	}
+}
+
+// The first machine and its honest peer see just what they would if the spare had never run.
+func TestAFailBackIsNoticedByAValidatorThatWasNamedAsGone(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "a spare that is recovered without a validator leaves no trace there")
+	if (failBack{unreached: true, format3: true, gone: true}).signsAgain(t) {
+		bug.Errorf("it has signed there again")
+	}
+}
+
+// Two of seven lie. Of the other two that the first machine hears, one has never met the spare.
+func TestAFailBackIsNoticedAfterItsOnlyWitnessHasBeenWiped(t *testing.T) {
+	t.Parallel()
+	slowtest.SkipIfShort(t)
+	bug := knownbug.Expect(t, "a validator that loses its signer's directory forgets the others' stints")
+	const unmet, victim, wiped = 0, 1, 2
+	inArena(t, 0, slices.Repeat([]int64{1}, 7), func(t *testing.T, a *arena) {
+		a.useFormat3()
+		first, spare := a.seats[victim], &seat{fs: vfs.NewMem(), chain: &fakeChain{self: victim}}
+		a.start(0, 1, 2, 3, 4, 5, 6)
+		must.Get(first.Await(t.Context(), 5))
+		a.stop(victim)
+		a.setCut(func(from, to int) bool { return from == victim && to == unmet })
+		spare.chain.unready.Store(true)
+		a.moveTo(victim, spare)
+		must.Get(spare.Await(t.Context(), 15))
+		a.stop(wiped)
+		a.seats[wiped].fs = vfs.NewMem()
+		a.start(wiped)
+		must.Get(spare.Await(t.Context(), 30))
+		a.stop(3, 4, 5, 6)
+		time.Sleep(5 * time.Second) // or a late vote would give it away
+		last := spare.Newest() + 1
+		a.setCut(func(from, _ int) bool { return from == victim })
+		spare.chain.unready.Store(false)
+		hasSigned := func(s *seat) func() bool { return func() bool { return s.Status().LastSigned == last } }
+		if !a.within(time.Minute, hasSigned(spare)) {
+			t.Fatalf("the script has failed: %s", spare.Status().Reason)
+		}
+
+		a.stop(victim)
+		a.setCut(nil)
+		a.traitor(5)
+		a.traitor(6)
+		if a.moveTo(victim, first); a.within(2*witnessPatience, hasSigned(first)) {
+			bug.Errorf("it has signed there again")
+		}
+	})
+}
+
+func TestAKeyIsNotHeldBackByItsOwnFence(t *testing.T) {
+	t.Parallel()
+	const returning, silent = 1, 3
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.useFormat3()
+		s := a.seats[returning]
+		a.start(0, 1, 2, 3)
+		must.Get(s.Await(t.Context(), 5))
+		a.snub(silent, returning)
+		s.chain.unready.Store(true) // so that it has a memo, and has yet to sign
+		if a.reboot(returning); !a.within(time.Minute, s.voter.secured.Load) || a.seats[0].stints.fence(returning) == 0 {
+			t.Fatalf("the script has failed: %s", s.Status().Reason)
+		}
+		a.stop(returning, silent)
+		s.chain.unready.Store(false)
+		if a.start(returning); !a.advancesWithin(witnessPatience) {
+			t.Error(s.Status().Reason)
+		}
+	})
+}
+
+// It makes one up in its precommits, and in its answer.
+func TestALiarCannotVoidAMemoWithAFence(t *testing.T) {
+	t.Parallel()
+	const restarted, liar = 1, 3
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.useFormat3()
+		s := a.seats[restarted]
+		a.start(0, 1, 2, 3)
+		must.Get(s.Await(t.Context(), 3))
+		a.stop(restarted)
+		check(t, a.seats[liar].stints.raise(t.Context(), restarted, math.MaxInt64))
+		must.Get(a.seats[0].Await(t.Context(), 20))
+		a.stop(liar)
+		a.traitor(liar).Serve(wire.AskTopic, func(context.Context, mesh.Peer, []byte) ([]byte, error) {
+			return wire.Answer{Fence: 20}.Append(nil), nil
+		})
+		if a.start(restarted); !a.advancesWithin(witnessPatience) {
+			t.Error(s.Status().Reason)
+		}
+	})
+}
+
+func TestStintsInTheEnginesDirectoryAreTakenOver(t *testing.T) {
+	t.Parallel()
+	config := Config{FS: vfs.NewMem(), Dir: "engine", SignerDir: "signer"}
+	earlier, _, err := durable.OpenRegister(config.FS, "engine/stints")
+	check(t, err)
+	check(t, errors.Join(earlier.Save(wire.AppendStints([]wire.Stint{{Number: 5}}, []byte{1})), earlier.Close()))
+	f := must.Get(openStintFile(config, 2))
+	if !f.hasMet(0) || f.hasMet(1) {
+		t.Errorf("it has read %v", f.heard)
+	}
+	check(t, f.register.Close())
+}
