@@ -127,14 +127,18 @@ func (l *life) linkSources() (sources []links.Source) {
 	return sources
 }
 
-// followLinks is the product's own search for the charters that a node has missed.
-func (l *life) followLinks() {
+func (l *life) serveLinks() {
 	l.links.Serve(l.endpoint, func() []byte {
 		if c, err := l.engine.Certificate(l.engine.Newest()); err == nil {
 			return c.Bytes
 		}
 		return nil
 	})
+}
+
+// followLinks is the product's own search for the charters that a node has missed.
+func (l *life) followLinks() {
+	l.serveLinks()
 	l.launch("links", links.Follower{
 		Store: l.links, Height: l.executor.Height, Patience: time.Second + 2*l.genesis.BlockInterval.Duration, Lag: l.genesis.MaxLag(),
 		Sources: l.linkSources, Learn: l.engine.Learn,

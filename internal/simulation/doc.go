@@ -34,6 +34,7 @@
 //	format     has a third of the worlds of whole nodes begin with charter format 3, and a third change to it
 //	turnover   in seeds above a billion, has validators added, removed and given new keys, and an application added
 //	relapse    in seeds above 500 million, or 1,500 million with turnover, rolls a key back and moves it between machines
+//	oldmachine in the upper half of those, leaves machines with replaced keys running, and gives bare worlds format 3
 //	bare       demands a decision within a bound on rounds in each calm
 //
 // Go's scheduler takes no seed, so the tests build themselves again with a few

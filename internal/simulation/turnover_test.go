@@ -174,13 +174,22 @@ func (l *life) admits(other *life) bool {
 
 // followKeys does as a node does: it takes up its next keys during the notice, or else starts again with them.
 func (l *life) followKeys() {
-	book, pinned := l.links.Book(), l.oneIn(4)
+	book, pinned := l.links.Book(), l.oneIn(4) || l.hasOldMachines() && l.oneIn(2)
+	early := pinned && l.hasOldMachines() && l.oneIn(2) // Its old machine misses the last height of its keys.
 	for sleep(l.ctx, genesis.MinBlockInterval) {
 		era, decided := book.Era(forever), l.engine.Newest()
 		_, current := l.engine.Current()
 		switch next := l.keyIn(era.Roster); {
 		case era.Roster[l.peer].IsVacant():
+		case early && next.address() != l.presented && decided+2 == era.Start && l.isSpared():
+			l.leaveOldMachine()
+			l.key = next
+			l.kill()
+			l.later(l.start)
 		case book.IsRetired(l.key.address()):
+			if pinned {
+				l.leaveOldMachine()
+			}
 			if l.key = l.keyIn(book.Now()); l.key.address() == l.presented {
 				l.count("keys replaced in place")
 			} else {
