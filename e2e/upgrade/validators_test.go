@@ -159,6 +159,26 @@ func TestAValidatorReplacesItsKeysWhileAnotherIsDown(t *testing.T) {
 	WantText(t, v.Logs(), "opening the node again")
 }
 
+// Its peers drop it with the last height of its keys, so it may never see that one decided.
+func TestAValidatorThatMissesTheLastHeightOfItsKeysSaysSo(t *testing.T) {
+	c := startCouncil(t, 1, 1, 1, 1)
+	v := c.Nodes[3]
+	rotate, waiting, hidden := nextKeys(v), v.Home.Successor().NodeKeyFile(), v.Home.Path("hidden.key")
+	Check(t, os.Rename(waiting, hidden))
+	StopCleanly(c.Nodes[2]) // so that the chain cannot leave it behind too early
+	charter := c.pass(rotate)
+	v.AwaitHeight(charter.Start - genesis.Notice)
+	StopCleanly(v)
+	Start(c.Nodes[2])
+	for _, other := range c.Nodes[:3] {
+		other.AwaitHeight(charter.Start)
+	}
+	Start(v)
+	Await(t, "the keys to retire", func() bool { return strings.Contains(v.Logs(), "destroy its keys") })
+	Check(t, os.Rename(hidden, waiting))
+	c.awaitSignature(v)
+}
+
 func TestEveryValidatorIsReplacedUnderLoad(t *testing.T) {
 	c := startCouncil(t, 1, 1, 1)
 	founders, stop := slices.Clone(c.Nodes), c.KeepPaying()

@@ -32,7 +32,7 @@ func (n *node) followKeys(ctx context.Context) (err error) {
 	for told, tick := false, time.Tick(genesis.MinBlockInterval); ; {
 		changed, own := n.book.Changed(), format.AddressOf(n.keyInForce())
 		switch {
-		case !n.book.IsRetired(own):
+		case !n.book.IsRetired(own) && !n.isDropped(slot):
 			if taken == nil && n.book.Coming()[slot].NodeKey != own {
 				if taken, err = n.takeUpKeys(slot); err != nil {
 					return err
@@ -61,6 +61,13 @@ func (n *node) followKeys(ctx context.Context) (err error) {
 			return nil
 		}
 	}
+}
+
+// isDropped reports whether the peers have gone on to a charter that gives a slot keys which this node lacks.
+// They then turn it away, so it may never see the last height of its own.
+func (n *node) isDropped(slot int) bool {
+	coming := n.book.Coming()[slot].NodeKey
+	return coming != format.AddressOf(n.keyInForce()) && n.consensus.IsRefused() && !n.awaitsKey(coming)
 }
 
 // awaitsKey reports whether a node key waits in the home.
