@@ -127,3 +127,32 @@ func TestAValidatorWithASlowClockKnowsWhatTimeHasPassed(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowClocksOnHalfOfThePowerDoNotStopTheTimeBesideAnOutage(t *testing.T) {
+	t.Parallel()
+	slowtest.SkipIfShort(t)
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.start(0, 1, 2, 3)
+		time.Sleep(2 * time.Second)
+		a.restartWith(-time.Hour, 1, 2)
+		a.stop(3)
+		time.Sleep(2 * slowBy)
+		if lag := a.lagSoon(t); lag.Abs() > clockSlack+time.Second {
+			t.Errorf("the chain's time is %v late", lag)
+		}
+	})
+}
+
+func TestATimeThatIsAheadWaitsForTheClocks(t *testing.T) {
+	t.Parallel()
+	slowtest.SkipIfShort(t)
+	const lead = 15 * time.Second
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.restartWith(lead, 0, 1, 2)
+		a.restartWith(0, 0, 1, 2)
+		time.Sleep(lead)
+		if lag := a.lagSoon(t); lag.Abs() > clockSlack {
+			t.Errorf("the chain's time is %v ahead", -lag)
+		}
+	})
+}

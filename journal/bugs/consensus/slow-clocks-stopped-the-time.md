@@ -14,7 +14,8 @@ The new test found a halt too: a slow validator that returned to a waiting chain
 
 **Fix.** Nothing stands in for a clock. The newest header's time runs on by the monotonic clock, and a validator may date its precommit up to that, whatever a quorum has shown. A refuted clock is replaced by it.
 That header is at most 2 s ahead of a right clock, and stays so as it runs on. So the time jumps only on the word of a quorum's clocks, as it did before, and never stands.
-A refuted clock is replaced only if a third of the power shows others. Otherwise a chain whose time is ahead would never wait for the clocks.
+If a quorum's clocks are refuted, none is replaced, or a chain whose time is ahead would never wait for them. At first a third of the power had to show others,
+so two slow clocks of four still stopped the time beside an outage. A model-run test of the core at 720fe602 found that (tally-6).
 
 A voter also refused any header that was 30 s ahead of all that it knew. But a machine that is resumed after ten minutes knows no better, and halted a chain that needed it for as long again.
 The median lies between honest precommits, which are bounded, so the rule guards only against `be37683`. It is now off under format 3, and for a refuted clock.
@@ -37,6 +38,6 @@ Every clock reads the same in both, so any program gives the chain the same time
 A smaller S needs only a longer halt in the second world. To order nothing instead would let half of the clocks stop the chain. Of the three, only a late time mends itself, once a quorum shows the right one.
 Until then an expired payment can apply if a faulty validator admits it, or one with a slow clock that has yet to hear the others vote.
 
-**Tests.** `TestClocksBehindTheChainsTimeDoNotStopIt` fails with neither fix. `TestASlowClockDoesNotHelpFastOnesToMoveTheTime`, `TestFastClocksBesideASlowOneDoNotHaltTheChain` and `TestANeededClockThatHasMissedAHaltRefusesNoHeader` fail with the first.
+**Tests.** `TestClocksBehindTheChainsTimeDoNotStopIt` fails with neither fix. `TestASlowClockDoesNotHelpFastOnesToMoveTheTime`, `TestFastClocksBesideASlowOneDoNotHaltTheChain`, `TestANeededClockThatHasMissedAHaltRefusesNoHeader` and `TestSlowClocksOnHalfOfThePowerDoNotStopTheTimeBesideAnOutage` fail with the first.
 `TestAValidatorWithASlowClockKnowsWhatTimeHasPassed` and `TestADoorWithASlowClockHoldsBackAnExpiredFile` test the door.
 `TestAClockThatIsSlowByLessThanAHaltDoesNotDelayTheTime` is the first world, and is expected to fail. `TestTheChainGoesOnAtTheRightTimeBesideWrongClocks` has the second.
