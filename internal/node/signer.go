@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"fmt"
 	"net"
+	"path/filepath"
 	"strings"
 
 	"tidewater.example/megablock/internal/app/protocol"
@@ -38,7 +39,7 @@ func (n *node) openKey() (crypto.Signer, error) {
 	}
 	key := privval.New(privval.Config{
 		Genesis: n.genesis, ConsensusKey: n.validator.ConsensusKey, Identity: n.nodeKey, Peers: c.Identities(), Hosts: hosts,
-		MaxGuests: descriptors(signerShare), Logger: n.log,
+		MaxGuests: descriptors(signerShare), HostsFile: filepath.Join(n.signerDir, "hosts"), Logger: n.log,
 	})
 	n.add("remote signer", func(ctx context.Context) error { return key.Run(ctx, port) })
 	return key, nil

@@ -62,7 +62,7 @@ Three ways were thought through, and none was built.
 
 - Every start without a memo commits a fence. That keeps each wiped validator out for a turn of all slots, and a spare that the chain needs can commit none.
 - A new peer's answer does not count for a memo from before its time. Then a validator that was down meanwhile cannot end a halt by returning.
-- Answers pass on everyone's newest stint, and that rule holds only until a quorum's have come. A spare must then also take back the answer of a peer that has restarted since, or a wipe amid its greeting loses the trace. This one should work.
+- Answers pass on everyone's newest stint, and that rule holds only until a quorum's have come. A spare must then also take back the answer of a peer that has restarted since, or a wipe amid its greeting loses the trace. A fence has no signature, so it could not be passed on that way. This is the one to try.
 
 ## What a test of the fix found
 

@@ -12,6 +12,11 @@
 
 At first the places ignored the limit on open files, so strangers could take a node's last descriptor, which stops it. They are now a sixteenth of that limit at most: `TestStrangersAtTheRemoteSignersPortLeaveTheFileDescriptors`.
 
-**Cost.** Up to 1,024 descriptors. As many hosts as there are places that each connect anew during every handshake still win, so the port needs a firewall.
+**Cost.** Up to 1,024 descriptors.
+
+**As many hosts as places** that each connect anew during every handshake still won (K71, from the known issues). The last 16 hosts from which a signature has come now share 16 places of their own, and `signer/hosts` keeps them.
+`TestNoFloodKeepsOutAHostThatHasSignedBeforeARestart` shows it, and `TestAsManyHostsAsPlacesDoNotEndASignersHandshake` is the same flood without that file.
+
+The latter is a limit. In CometBFT's protocol a caller shows its key only in its second flight. A stranger can send the same first one and wait, so a node with any number of places must drop callers blindly once more than that arrive in a round trip.
 
 **Tried in vain.** Four places to a host, which four hosts defeat.

@@ -80,6 +80,9 @@ func (k *Key) obtain(ask func(*link) answer) (signer.Statement, error) {
 		k.proven = a.from
 		k.prefer(a.from)
 		a.from.trust()
+		if err := k.known.add(a.from.conn.RemoteAddr()); err != nil {
+			k.config.Logger.Warn("cannot note the remote signer's host, so a flood at its port could keep it out after a restart", "error", err)
+		}
 		return a.said, nil
 	}
 	k.proven = nil
