@@ -1,66 +1,20 @@
 package execute_test
 
 import (
-	"crypto/ed25519"
 	"maps"
 	"slices"
 	"testing"
 	"testing/synctest"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/execute/oddity"
 )
-
-// A specimen is a transaction before it is signed.
-type specimen struct {
-	format.Draft
-	key ed25519.PrivateKey
-}
-
-func (s *specimen) last() *format.Leg { return &s.Legs[len(s.Legs)-1] }
-
-func (s *specimen) actFor(account, key format.Address) {
-	s.Parties = []format.Party{{Account: account, Policy: format.Policy{Threshold: 1, Keys: []format.Address{key}}}}
-}
-
-var replacedKey = founders[2]
-
-// oddities are what can be wrong or unusual in a transaction. Each changes a sound bundle in one way.
-var oddities = map[string]func(s *specimen){
-	"nothing":                func(*specimen) {},
-	"one leg":                func(s *specimen) { s.Legs = s.Legs[len(s.Legs)-1:] },
-	"the most legs":          func(s *specimen) { s.Legs = slices.Repeat(s.Legs, format.MaxLegs)[:format.MaxLegs] },
-	"an unknown application": func(s *specimen) { s.last().App = "nope" },
-	"an unknown call":        func(s *specimen) { s.last().Call = format.EncodeCall("nope") },
-	"an empty call":          func(s *specimen) { s.last().Call = nil },
-	"large calls":            func(s *specimen) { s.last().Call = make([]byte, 17_000) },
-	"a node leg":             func(s *specimen) { s.last().App = format.NodeApp },
-	"only node legs": func(s *specimen) {
-		s.Legs = slices.Repeat([]format.Leg{{App: format.NodeApp, Call: format.EncodeCall("open", format.Address{9}.Value())}}, len(s.Legs))
-	},
-	"some growth":     func(s *specimen) { s.Growth = 1 },
-	"dear growth":     func(s *specimen) { s.Growth = genesis.MaxLegGrowth },
-	"too much growth": func(s *specimen) { s.Growth = genesis.MaxLegGrowth + 1 },
-	"a stranger":      func(s *specimen) { s.key = keyFrom(50) },
-	"a replaced key":  func(s *specimen) { s.key = replacedKey },
-	"a party":         func(s *specimen) { s.actFor(format.AddressOf(founders[1]), format.AddressOf(founders[1])) },
-	"a false party":   func(s *specimen) { s.actFor(format.AddressOf(founders[1]), format.Address{7}) },
-	"a reference":     func(s *specimen) { s.Reference = 1 },
-	"times to come": func(s *specimen) {
-		s.actFor(format.AddressOf(s.key), format.AddressOf(s.key))
-		s.Reference, s.NotBefore, s.NotAfter = 2, 1<<41, 1<<41+1
-	},
-	"a feed of nothing": func(s *specimen) { s.Feeds = []format.Feed{{Leg: 1, Offset: len(s.last().Call)}} },
-	"a past expiry":     func(s *specimen) { s.Expiry = 1 },
-	"a far expiry":      func(s *specimen) { s.Expiry += 1000 },
-	"another network":   func(s *specimen) { s.Genesis[0]++ },
-}
 
 // newOddCluster returns a cluster on which every oddity is what its name says.
 func newOddCluster(t *testing.T, powers ...int64) *cluster {
 	c := newCharteredCluster(t, powers...)
-	ids := c.submitAs(replacedKey, []format.Leg{{App: format.NodeApp, Call: format.EncodeCall("lock", format.Address{7}.Value())}})
+	ids := c.submitAs(oddity.ReplacedKey, []format.Leg{{App: format.NodeApp, Call: format.EncodeCall("lock", format.Address{7}.Value())}})
 	c.decideAsOne(0)
 	c.expectApplied(ids)
 	return c
@@ -68,15 +22,9 @@ func newOddCluster(t *testing.T, powers ...int64) *cluster {
 
 // odd returns an unsigned transaction with some oddities, or nil if they have no encoding together.
 func (c *cluster) odd(names ...string) *format.Tx {
-	s := specimen{c.draft(leg("a", "touch", 0, 0), leg("b", "touch", 0, 0)), founders[0]}
-	for _, name := range names {
-		oddities[name](&s)
-	}
-	if s.Parties != nil {
-		s.Actors = make([]uint8, len(s.Legs))
-	}
-	tx, err := s.Blank(format.AddressOf(s.key))
-	if err != nil {
+	s := oddity.Specimen{Draft: c.draft(leg("a", "touch", 0, 0), leg("b", "touch", 0, 0)), Key: founders[0]}
+	tx := s.With(names...)
+	if tx == nil {
 		return nil
 	}
 	c.txs[tx.ID] = tx
@@ -115,7 +63,7 @@ func TestTheDoorAnswersEveryPairOfFaults(t *testing.T) {
 	for _, powers := range [][]int64{{1, 1, 1, 1}, {4, 3, 2, 1}} {
 		synctest.Test(t, func(t *testing.T) {
 			c, txs := newOddCluster(t, powers...), map[string]*format.Tx{}
-			names := slices.Sorted(maps.Keys(oddities))
+			names := oddity.Names()
 			for _, first := range names {
 				for _, second := range names {
 					txs[first+" and "+second] = c.odd(first, second)
@@ -136,7 +84,7 @@ func TestTheDoorAnswersEveryPairOfFaults(t *testing.T) {
 
 // FuzzAdmission combines any number of oddities, and then changes one byte.
 func FuzzAdmission(f *testing.F) {
-	names := slices.Sorted(maps.Keys(oddities))
+	names := oddity.Names()
 	for seed := range byte(len(names)) {
 		f.Add([]byte{seed, 7*seed + 1, 11*seed + 2}, uint16(seed)*9, seed%2)
 	}

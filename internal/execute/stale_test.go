@@ -10,6 +10,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/execute/oddity"
 )
 
 func TestAnIdleRoundOrdersNothing(t *testing.T) {
@@ -43,8 +44,8 @@ func checkTheDoorAMinuteLater(t *testing.T, passAMinute func(*node)) {
 		now, account := c.timeOf(c.Newest()+1), format.AddressOf(founders[0])
 		passAMinute(c.nodes[0])
 		for life, want := range map[time.Duration]error{-time.Second: nil, 10 * time.Second: execute.ErrCatchingUp, time.Hour: nil} {
-			s := specimen{Draft: c.draft(touching("a")...)}
-			s.actFor(account, account)
+			s := oddity.Specimen{Draft: c.draft(touching("a")...)}
+			s.ActFor(account, account)
 			s.Actors, s.Reference, s.NotBefore, s.NotAfter = []uint8{0}, 1, 1, now+life.Milliseconds()
 			if err := c.nodes[0].Admit([]*format.Tx{must.Get(s.Blank(account))})[0]; !errors.Is(err, want) {
 				t.Errorf("with %v to live by the chain's time, a minute ago: got %v, want %v", life, err, want)
@@ -57,8 +58,8 @@ func TestABundleThatHasWaitedPastItsEndNeverRuns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, account := newCharteredCluster(t, 1, 1, 1, 1), format.AddressOf(founders[0])
 		goodFor := func(heights format.Height) *format.Tx {
-			s := specimen{Draft: c.draft(leg("a", "unknown", 0, 0), leg("b", "touch", 0, 0))}
-			s.actFor(account, account)
+			s := oddity.Specimen{Draft: c.draft(leg("a", "unknown", 0, 0), leg("b", "touch", 0, 0))}
+			s.ActFor(account, account)
 			s.Actors, s.Reference, s.NotBefore, s.NotAfter = []uint8{0, 0}, uint64(heights), 1, c.timeOf(c.Newest()+heights)
 			return must.Get(s.Blank(account))
 		}

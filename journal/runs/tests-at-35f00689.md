@@ -44,4 +44,4 @@ It must be run again on a quiet machine.
 
 ## A scene with hostile senders is unfinished
 
-[The patch](tests-at-35f00689-hostile-senders.patch) sends malformed and twin bundles to four validators under load. It still passed with rules-1 planted, and compares no heights of waiting, so it is not in the suite.
+A first scene of malformed and twin bundles under load still passed with rules-1 planted. `TestNoSenderStopsTheChain` has replaced it.

@@ -13,3 +13,4 @@ which is logged and counted. The call then ends as usual, and so gives back its 
 
 **Tests.** `TestTheDoorAnswersEveryPairOfFaults` takes every pair of 22 oddities through a dry run, the door, ordering and a vote, and panics without the fix. `FuzzAdmission` combines more of them, and changes a byte.
 `TestAPanicInTheCheckOfASubmissionRefusesOnlyThat` tests the guard.
+`TestNoSenderStopsTheChain` sends every pair to four real validators beside the traffic of `workloads/smoke.json`.

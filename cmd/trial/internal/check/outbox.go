@@ -44,6 +44,7 @@ type letter struct {
 	ran     bool          // it was applied or rejected
 
 	invalid, doomed bool // built never to be ordered; built to be rejected
+	odd             bool // ordering may reject it
 	replaced        bool // its client has signed the same request anew
 }
 
@@ -70,7 +71,7 @@ func (o *outbox) add(sent record.Sent) {
 	if o.shelves[at] == nil {
 		o.shelves[at] = map[format.ID]letter{}
 	}
-	o.shelves[at][sent.ID] = letter{sum: maphash.Bytes(o.seed, sent.Bytes), race: sent.Race, invalid: sent.Invalid, doomed: sent.FailLeg >= 0}
+	o.shelves[at][sent.ID] = letter{sum: maphash.Bytes(o.seed, sent.Bytes), race: sent.Race, invalid: sent.Invalid, doomed: sent.FailLeg >= 0, odd: sent.Odd}
 
 	earlier := o.shelves[shelf{at.part, sent.Replaces.Expiry()}]
 	if l, known := earlier[sent.Replaces]; known {
@@ -178,6 +179,11 @@ func (o *outbox) settle(letters map[format.ID]letter, id format.ID, l letter, he
 func (o *outbox) settledAt(id format.ID) format.Height {
 	letters, _ := o.find(id)
 	return letters[id].settled
+}
+
+func (o *outbox) isOdd(id format.ID) bool {
+	letters, _ := o.find(id)
+	return letters[id].odd
 }
 
 // forget drops what can no longer be settled, given the height that ordered each

@@ -96,7 +96,7 @@ func (r *replay) turnAway(block *megablock) {
 	height, judged := block.manifest.Height, r.order(block)
 	for _, result := range block.unrun {
 		switch status := result.Outcome.Status; {
-		case judged[result.ID]:
+		case judged[result.ID], status == format.Rejected && r.outbox.isOdd(result.ID):
 		case block.nodeTxs[result.ID] != nil:
 			r.runNodeLegs(block.nodeTxs[result.ID], result.Outcome, height)
 		case result.Outcome.Code == format.CodeSuspended:

@@ -51,7 +51,8 @@ func (a *Accounts) seed(account int) [ed25519.SeedSize]byte {
 	return sha256.Sum256(input[:])
 }
 
-func (a *Accounts) key(account int) ed25519.PrivateKey {
+// Key returns an account's.
+func (a *Accounts) Key(account int) ed25519.PrivateKey {
 	seed := a.seed(account)
 	return append(append(make([]byte, 0, ed25519.PrivateKeySize), seed[:]...), a.Addresses[account][:]...)
 }

@@ -47,6 +47,7 @@ type Sent struct {
 	Legs    []format.Leg
 	Invalid bool // it has a bad signature or a broken encoding, and must never be ordered
 	FailLeg int  // the leg at which it was built to be rejected, or -1
+	Odd     bool // ordering may reject it
 	// Race, unless zero, is common to a group of which at most one may apply.
 	Race uint64
 	// Replaces, unless zero, is the earlier signing of the same request, which

@@ -28,6 +28,9 @@ type Set struct {
 
 // Powers returns each validator's voting power.
 func (w *Workload) Powers() []int64 {
+	if w.ExactPowers != nil {
+		return w.ExactPowers
+	}
 	powers := make([]int64, w.Validators)
 	for i := range powers {
 		powers[i] = 1
