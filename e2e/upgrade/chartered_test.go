@@ -1,49 +1,58 @@
 package upgrade
 
 import (
+	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"testing"
 
 	"tidewater.example/megablock/client"
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/base/must"
 )
 
-// The chain has an archive, an amendment, an added application and an ABCI one.
+// That release makes the homes and the genesis. The chain has an archive, two amendments, an added application and an ABCI one.
 func TestAChainOfTheFirstCharteredReleaseGoesOn(t *testing.T) {
-	kv := genesis.Application{Name: "kv", SinglesOnly: true, Config: json.RawMessage(`{"committed_reads": true, "deterministic_prepare": true}`)}
-	n := NewNetworkOf(t, append(BuiltIn("ledger", "exchange"), kv), 1, 1, 0)
-	n.EditGenesis(BeforeFormat3)
+	adapter := KVStore(t, "socket")
 	former, err := CharteredRelease()
 	Check(t, err)
+	n := foundWith(t, former, `{"name": "kv", "singles_only": true, "config": {"committed_reads": true, "deterministic_prepare": true}}`)
 	archive, b := n.Nodes[2], &Books{Network: n}
-	archive.Configure(func(c *config.Config) { c.History.Archive = true })
 	run := func(program string, halt format.Height) {
-		adapter := KVStore(t, "socket")
 		adapter[0] = program
-		ServeKV(adapter, n.Nodes...)
 		for _, v := range n.Nodes {
 			v.Program = program
-			v.Configure(func(c *config.Config) { c.HaltHeight = halt })
+			edit(v, `(?m)^halt_height = .*$`, fmt.Sprint("halt_height = ", halt))
+			edit(v, `(?s)\n(\[applications\.kv\].*)?$`,
+				fmt.Sprintf("\n[applications.kv]\ncommand = %s\n[applications.counter]\ncommand = [%q]\n", must.Get(json.Marshal(adapter)), Self(t)))
 		}
 		Start(n.Nodes...)
 	}
-	stamp := func(document byte) {
-		leg := client.Leg("notary", "stamp", format.Uint(0), format.Bytes(append(make([]byte, 31), document)), format.Uint(0))
-		if receipt, err := n.Client.Submit(Patient(t), SignedBy(Alice, leg)); err != nil || receipt.Outcome.Status != format.Applied {
+	add := func(sum uint64) {
+		receipt, err := n.Client.Submit(Patient(t), AddSeven)
+		if err != nil || receipt.Outcome.Status != format.Applied {
 			t.Fatalf("the added application gives %v, %v", receipt, err)
 		}
+		answer, err := n.Connect(archive).Query(Patient(t), CountQuery, client.ReadOptions{MinHeight: receipt.Height})
+		if err != nil || !bytes.Equal(answer.Value, format.Uint(sum).Append(nil)) {
+			t.Fatalf("the count is %v, %v, want %d", answer, err, sum)
+		}
+	}
+	amend := func(motion int, calls string) {
+		runWith(t, former, "amend", "--home", string(n.Nodes[0].Home), "--wait", "--force", "--timeout", Patience.String(), fmt.Sprint("--motion=", motion),
+			"--key", n.Nodes[0].Home.OperatorKeyFile(), "--key", n.Nodes[1].Home.OperatorKeyFile(), calls)
 	}
 
 	run(former, 0)
 	AwaitReady(n.Nodes...)
 	first := b.Pay(n.Client)
-	n.Amend("--wait", "--force", `install notary 1 bundles "", set row_price 7`)
-	stamp(1)
+	n.AwaitCharter(HasEveryOperator)
+	amend(1, `install counter 1 bundles "", set row_price 7`)
+	add(7)
 	ApplyKV(n, "count=1")
+	amend(2, "validator validator0 power 2")
 	b.Pay(n.Client)
 
 	StopCleanly(n.Nodes[1])
@@ -62,9 +71,9 @@ func TestAChainOfTheFirstCharteredReleaseGoesOn(t *testing.T) {
 	run(Megablock(), 0)
 	AwaitReady(n.Nodes...)
 	WantKVCount(n, "1", halt, archive)
-	stamp(2)
+	add(14)
 	checkFormat3 := passFormat3(n)
-	stamp(3)
+	add(21)
 	last := ApplyKV(n, "count=2")
 	b.CheckRecovered(n.Nodes...)
 	b.CheckState(n.Connect(archive), first)

@@ -24,11 +24,12 @@ func passFormat3(n *Network) (check func(*Node)) {
 		return slices.ContainsFunc(v.Status().GetWarnings(), func(w string) bool { return strings.Contains(w, "amend set format 3") })
 	}
 	Await(t, "the status to ask for the motion", asks)
-	n.Pass("set format 3", fmt.Sprint("grant ", format.Address{}.Value(), " 0 100 16"))
+	n.Pass("set format 3", fmt.Sprint("grant ", format.Address{}.Value(), " 625 100 16"))
 	Await(t, "the status to be content", func() bool { return !asks() })
 
 	payment := Payment()
 	payment.Key, payment.Reference = testnet.Key("", ""), 1
+	price := must.Get(n.Client.Price(Patient(t), payment, client.ReadOptions{}))
 	if r := must.Get(n.Client.Submit(Patient(t), payment)); r.Marks().RowCharge != 7 {
 		t.Fatalf("a first reference is %v, with the marks %+v", r.Outcome, r.Marks())
 	}
@@ -40,8 +41,8 @@ func passFormat3(n *Network) (check func(*Node)) {
 			fate, _ = c.Reference(Patient(t), format.AddressOf(payment.Key), 1, client.ReadOptions{})
 			return fate != nil && fate.Entry != nil
 		})
-		if charge, err := c.Charge(Patient(t), fate.Entry.Receipt, payment, client.ReadOptions{}); charge != 7 {
-			t.Errorf("the first reference has cost %d, %v", charge, err)
+		if charge, err := c.Charge(Patient(t), fate.Entry.Receipt, payment, client.ReadOptions{}); charge != price+7 {
+			t.Errorf("the first reference has cost %d, %v, at a price of %d", charge, err, price)
 		}
 	}
 }
