@@ -85,6 +85,23 @@ func (b *Book) Changed() <-chan struct{} {
 	return b.changed.Next()
 }
 
+// formerAddresses bounds [Book.FormerMesh]. It allows for a correction that is itself a slip.
+const formerAddresses = 2
+
+// FormerMesh returns where a slot's validator was before it came to its present address, the latest first.
+func (b *Book) FormerMesh(slot int) (addresses []string) {
+	now := b.Era(b.Reached() + 1)
+	for _, era := range slices.Backward(*b.eras.Load()) {
+		if era.Start > now.Start || slot >= len(era.Roster) || len(addresses) == formerAddresses {
+			continue
+		}
+		if address := era.Roster[slot].Mesh; address != "" && address != now.Roster[slot].Mesh && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
 // Holder returns the slot that last had a node key, and its entry then. The slot is -1 if none ever had.
 func (b *Book) Holder(nodeKey format.Address) (slot int, entry Validator) {
 	for _, era := range slices.Backward(*b.eras.Load()) {

@@ -162,7 +162,7 @@ func TestTheHostOfAPeersNameIsFamiliarOnceDialled(t *testing.T) {
 	m, host := hundred(), fair.HostOf(listener.Addr().String())
 	m.peers[0].at.Store(listener.Addr().String()) // as if that were what its name stands for
 	before := m.lobbyFor(host)
-	_, _ = m.peers[0].links[Votes].dial(t.Context(), dialTimeout)
+	_, _ = m.peers[0].links[Votes].dial(t.Context(), m.peers[0].links[Votes].peer.address(), dialTimeout)
 	if before != m.strangers || m.lobbyFor(host) != m.familiar {
 		t.Error("the host was familiar before, or is not after")
 	}

@@ -111,7 +111,7 @@ func (m *Mesh) CallAt(ctx context.Context, address string, topic Topic, request 
 }
 
 func (p *peer) callOnce(ctx context.Context, topic Topic, request []byte) ([]byte, error) {
-	c, err := p.links[topic.Class].dial(ctx, farDialTimeout)
+	c, err := p.links[topic.Class].dial(ctx, p.address(), farDialTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -101,6 +101,7 @@ func (m *Mesh) SetValidators(validators []Validator) error {
 	}
 	for slot, p := range m.peers {
 		if p != nil {
+			p.former.Store(&validators[slot].Former)
 			p.move(validators[slot].Address)
 		}
 	}

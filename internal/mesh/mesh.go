@@ -38,6 +38,8 @@ type Validator struct {
 	Key ed25519.PublicKey
 	// Address is the host and port at which this node dials it.
 	Address string
+	// Former may be where it was before. That is dialled too while the address does not answer, since that may be a slip.
+	Former []string
 	// Next may be set while the key is being replaced. Either then stands for the validator.
 	Next ed25519.PublicKey
 }

@@ -42,6 +42,9 @@ func (s *settings) peers(executed format.Height) []mesh.Validator {
 		}
 		if !v.IsVacant() && !s.isImpersonated(v) {
 			peers[slot] = mesh.Validator{Key: v.NodeKey[:], Address: cmp.Or(s.config.Mesh.Dial[v.Name], v.Mesh)}
+			if s.config.Mesh.Dial[v.Name] == "" {
+				peers[slot].Former = s.book.FormerMesh(slot)
+			}
 		}
 		if !next.IsVacant() && !s.isImpersonated(next) {
 			peers[slot].Next = next.NodeKey[:]
