@@ -13,7 +13,6 @@ import (
 )
 
 func TestOneLyingWitnessCannotHaveAnAlarmNameAnotherTransaction(t *testing.T) {
-	bug := knownbug.Expect(t, "a lying witness can have a dissent's alarm name the wrong transaction")
 	for liar := range 3 { // Any of them may be asked first.
 		synctest.Test(t, func(t *testing.T) {
 			c := newCluster(t, vaultGenesis(4))
@@ -32,10 +31,6 @@ func TestOneLyingWitnessCannotHaveAnAlarmNameAnotherTransaction(t *testing.T) {
 			ids := c.submit(touching("a"), []format.Leg{leg("a", "take", 0, 0)})
 			m := c.decide(0)
 			time.Sleep(3 * time.Second)
-			if alarm := odd.Status().Applications[partOf("a")].Alarm; alarm != nil && alarm.Transaction == ids[0] {
-				bug.Errorf("validator %d lies, and the alarm names a transaction on which all agree", liar)
-				return
-			}
 			c.expectAlarm(odd, m.Height, ids[1])
 		})
 	}

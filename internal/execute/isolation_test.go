@@ -749,7 +749,6 @@ func TestAQuarantinedBundleLeavesEvidenceOnANodeThatHadNotFinishedIt(t *testing.
 
 // With one validator out, the single is split and not disputed.
 func TestAQuarantinedBundlesAlarmGivesWayToASplit(t *testing.T) {
-	bug := knownbug.Expect(t, "the dispute of a quarantined bundle hides a later split on a single")
 	synctest.Test(t, func(t *testing.T) {
 		g := vaultGenesis(4)
 		g.Quarantine = true
@@ -768,7 +767,7 @@ func TestAQuarantinedBundlesAlarmGivesWayToASplit(t *testing.T) {
 		c.votes(0, c.propose(0))
 		time.Sleep(time.Minute)
 		if alarm := c.nodes[0].Status().Applications[partOf("a")].Alarm; alarm == nil || alarm.Transaction != single[0] {
-			bug.Errorf("the alarm does not name the single")
+			t.Errorf("the alarm is %+v, and does not name the single", alarm)
 		}
 	})
 }

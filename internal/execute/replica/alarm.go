@@ -6,10 +6,12 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/rules/report"
 )
 
 // An Alarm tells the operator where validators parted.
@@ -31,9 +33,8 @@ const keptFingerprints = 128
 // the transaction on which they part. These bound that search, over all the steps of a height, since
 // the alarm and a dissenter's driver wait for it. Its answer is a lead for the operator, and nothing more.
 const (
-	maxWitnesses = 3
-	witnessWait  = time.Second     // for their reports, and for each one's answer
-	searchTime   = 2 * time.Second // for all of that
+	witnessWait = time.Second     // for their reports, and for each one's answer
+	searchTime  = 2 * time.Second // for all of that
 )
 
 // WatchReports is called at short intervals. It raises the alarm, once, if this node ran a step
@@ -53,11 +54,10 @@ func (r *Replica) WatchReports() {
 func (r *Replica) watchAlarm() {
 	inputs := r.tally().Disputed()
 	message := disputeMessage
-	if len(inputs) > 0 && r.alarm != nil && r.alarm.ofSplit {
-		r.alarm = nil // The dispute may be on another step, and a liar may have staged the split.
-	}
-	if len(inputs) == 0 && r.split.shown {
+	if r.split.shown && (len(inputs) == 0 || r.splitOutlasts(inputs)) {
 		inputs, message = []format.Hash{r.split.input}, splitMessage
+	} else if len(inputs) > 0 && r.alarm != nil && r.alarm.ofSplit {
+		r.alarm = nil // The dispute may be on another step, and a liar may have staged the split.
 	}
 	if len(inputs) == 0 && r.dissent == 0 {
 		r.alarm = nil
@@ -74,6 +74,18 @@ func (r *Replica) watchAlarm() {
 			return
 		}
 	}
+}
+
+// splitOutlasts reports whether the split is on singles, and no dispute is. Those under quarantine are then on bundles, which expire.
+func (r *Replica) splitOutlasts(disputed []format.Hash) bool {
+	if r.session == nil || !r.history.Book().Quarantine() {
+		return false
+	}
+	isSegment := func(input format.Hash) bool {
+		st := last(nil, r.session.head.path(input))
+		return st != nil && st.task != nil && st.task.segment != nil
+	}
+	return isSegment(r.split.input) && !slices.ContainsFunc(disputed, isSegment)
 }
 
 func endsWithLegs(copies []step) bool {
@@ -201,35 +213,58 @@ func (r *Replica) firstDifference(ctx context.Context, steps []step) format.ID {
 	defer stop()
 	for _, st := range steps {
 		var witnesses []int
+		var agreed bool
 		r.changed.Await(reporting, &r.mu, func() bool {
-			result, agreed := r.tally().Agreed(st.input)
-			if agreed && result == st.Result {
+			var result report.Result
+			if result, agreed = r.tally().Agreed(st.input); agreed && result == st.Result {
 				return true // Whoever contradicts a quorum has nothing to say of this copy.
 			}
 			witnesses = r.tally().Opponents(st.input, st.Result)
 			return agreed || len(witnesses) > 0
 		})
-		if id := r.differenceIn(ctx, &st, witnesses); id != (format.ID{}) || ctx.Err() != nil {
+		if id := r.differenceIn(ctx, &st, witnesses, agreed); id != (format.ID{}) || ctx.Err() != nil {
 			return id
 		}
 	}
 	return format.ID{}
 }
 
-// differenceIn returns the first transaction of a step for which a witness has another fingerprint, or zero.
-func (r *Replica) differenceIn(ctx context.Context, st *step, witnesses []int) format.ID {
-	own := fingerprintsOf(st.results)
-	for _, witness := range witnesses[:min(len(witnesses), maxWitnesses)] {
-		asking, cancel := context.WithTimeout(ctx, witnessWait)
-		theirs, err := r.peers.Fingerprints(asking, mesh.Peer(witness), r.Part, st.input)
-		cancel()
-		if err != nil || len(theirs) != len(own) {
-			continue
-		}
-		for at := 0; at < len(own); at += fingerprintBytes {
-			if !bytes.Equal(own[at:at+fingerprintBytes], theirs[at:at+fingerprintBytes]) {
-				return st.task.id(at / fingerprintBytes)
+// differenceIn returns the first transaction of a step for which witnesses have another fingerprint, or zero. Honest ones
+// all name the same. So the word of over a third is true, and against a quorum no less counts.
+func (r *Replica) differenceIn(ctx context.Context, st *step, witnesses []int, agreed bool) format.ID {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithTimeout(ctx, witnessWait)
+	defer cancel()
+	type word struct {
+		witness int
+		id      format.ID
+	}
+	own, words := fingerprintsOf(st.results), make(chan word, len(witnesses))
+	for _, witness := range witnesses {
+		asking.Go(func() {
+			theirs, _ := r.peers.Fingerprints(ctx, mesh.Peer(witness), r.Part, st.input)
+			words <- word{witness, st.firstUnlike(own, theirs)}
+		})
+	}
+	roster, power, best := r.history.Book().Now(), map[format.ID]int64{}, format.ID{}
+	for range witnesses {
+		if w := <-words; w.id != (format.ID{}) {
+			if power[w.id] += roster.Power(w.witness); power[w.id] >= roster.Blocking() {
+				return w.id
+			} else if power[w.id] > power[best] && !agreed {
+				best = w.id
 			}
+		}
+	}
+	return best
+}
+
+// firstUnlike returns the first transaction on which two lists of the step's fingerprints differ, or zero.
+func (st *step) firstUnlike(own, theirs []byte) format.ID {
+	for at := 0; at < len(own) && len(theirs) == len(own); at += fingerprintBytes {
+		if !bytes.Equal(own[at:at+fingerprintBytes], theirs[at:at+fingerprintBytes]) {
+			return st.task.id(at / fingerprintBytes)
 		}
 	}
 	return format.ID{}

@@ -25,5 +25,5 @@ The files still hold each validator's calls and results. `TestAQuarantinedBundle
 **A bug in the fix.** A tester of it, with real processes, had a single disputed a few seconds after the bundle. The bundle's alarm still stood, so the single, which stops its application for good, left no evidence.
 A quarantined bundle's alarm now gives way to that of singles: `TestAQuarantinedBundlesAlarmGivesWayToThatOfASingle`.
 
-**Still open: a later split.** The next tester killed a validator first, so that the single was split and not disputed. A split is looked at only while nothing is disputed, and the bundle's reports stay until 64 later ones displace them.
-So the single leaves no evidence, as it did not before these fixes either. No fix was tried. `TestAQuarantinedBundlesAlarmGivesWayToASplit` is expected to fail.
+**A later split.** The next tester killed a validator first, so that the single was split and not disputed. A split was looked at only while nothing was disputed, and the bundle's reports stay until 64 later ones displace them.
+So the single left no evidence. A split on singles now goes before disputes that are only on bundles: `TestAQuarantinedBundlesAlarmGivesWayToASplit`.
