@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/lane"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
@@ -203,6 +204,49 @@ func TestASubmissionThatEndsWhileTheLaneWaitsIsNotRefusedAsWell(t *testing.T) {
 	}
 	if len(s.receipts) != 2 || len(s.lapsed) != 1 {
 		t.Errorf("got %d receipts and %d lapses, want 2 and 1", len(s.receipts), len(s.lapsed))
+	}
+}
+
+// The validator that took it has died with it. No node can tell that from a delay, so only the expiry ends the wait.
+func TestAClosedStreamStaysOpenUntilALostTransactionExpires(t *testing.T) {
+	chain, node := start(t)
+	node.Set(apitest.Health{Lose: true})
+	const expiry = apitest.Window
+	lost, marker := chain.Sign(0, expiry, sink), chain.Sign(1, expiry-1, sink)
+	s := openStream(t, chain, node)
+	s.send(lost.Bytes, marker.Bytes)
+	s.until(func() bool { return s.answered == 2 })
+	if err := s.CloseRequest(); err != nil {
+		t.Fatal(err)
+	}
+	for chain.Height() < expiry-1 {
+		chain.Commit(apitest.Plan{})
+	}
+	if s.until(func() bool { return len(s.lapsed) > 0 }); !slices.Equal(s.lapsed, []format.ID{marker.ID}) {
+		t.Fatalf("%v have lapsed a height before the expiry", s.lapsed)
+	}
+	chain.Commit(apitest.Plan{})
+	if s.finish(); !slices.Equal(s.lapsed, []format.ID{marker.ID, lost.ID}) {
+		t.Errorf("the stream has ended, and %v have lapsed", s.lapsed)
+	}
+}
+
+func TestAFloodOfCopiesIsRefusedAndNoOtherTransactionOfItsStream(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	chain, node := start(t)
+	node.Set(apitest.Health{Lose: true, Trust: true})
+	s, batch := openStream(t, chain, node), slices.Repeat([][]byte{chain.Sign(0, 5, sink).Bytes}, 4096)
+	var sent uint64
+	for len(s.refused) == 0 && sent < 1<<18 {
+		s.send(batch...)
+		sent += uint64(len(batch))
+		s.until(func() bool { return s.answered == sent })
+	}
+	s.send(batch[0], chain.Sign(1, 5, sink).Bytes)
+	s.until(func() bool { return s.answered == sent+2 })
+	if _, refused := s.refused[sent+1]; refused || s.refused[sent] != apiv1.ErrorCode_ERROR_CODE_OVERLOADED {
+		t.Errorf("after %d copies another gets %v, and a new transaction %v", sent, s.refused[sent], s.refused[sent+1])
 	}
 }
 

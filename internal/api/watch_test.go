@@ -10,7 +10,6 @@ import (
 	"pgregory.net/rapid"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history"
 )
@@ -224,11 +223,17 @@ func BenchmarkWatch(b *testing.B) {
 }
 
 func TestCopiesOfOneTransactionDoNotTakeTheRoomForReceipts(t *testing.T) {
-	bug := knownbug.Expect(t, "copies of one pending transaction hold most of the receipts that a node may owe")
 	l, now := &watchList{watches: map[format.ID]watch{}}, time.Now()
 	flooder, other := l.open("a", func() {}), l.open("b", func() {})
-	l.add(flooder, slices.Repeat(txsWithIDs(0, 1), maxWatches), now)
+	copies := slices.Repeat(txsWithIDs(0, 1), maxWatches)
+	l.add(flooder, copies[len(l.surplusCopies(flooder, copies)):], now)
 	if room := l.room(other, now); room < maxWatches/4 {
-		bug.Errorf("another stream has room for %d of %d", room, maxWatches)
+		t.Errorf("another stream has room for %d of %d", room, maxWatches)
+	}
+	if surplus := l.surplusCopies(other, copies[:fewWatches]); surplus != nil {
+		t.Errorf("a stream that is owed nothing has %d copies refused", len(surplus))
+	}
+	if surplus := l.surplusCopies(flooder, slices.Concat(txsWithIDs(1, 1), copies[:1], txsWithIDs(2, 1))); !slices.Equal(surplus, []int{1}) {
+		t.Errorf("of a copy between two new transactions, %v are refused", surplus)
 	}
 }
