@@ -46,36 +46,22 @@ func BenchmarkRefusal(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(encoded)), "ns/tx")
 }
 
-func TestAMixInFewLanesIsCutAtMostOfTheSpeed(t *testing.T) {
-	const interval = 125 * time.Millisecond
-	txs, p := newTxs(100), newPool(newLimits(7, interval, DefaultCapacity), 7, 0)
-	p.mixed, p.speed, p.pace, p.limits.windowWeight = true, 140*weighBatch(&format.Batch{Txs: txs}), time.Second, p.limits.cut
-	for lane, batches := range []int{100, 100, 2, 2, 2, 2, 2} {
-		p.addValid(newChain(lane, batches, txs)...)
-	}
-	if got := len(p.named(p.cut(0, 0, nil, testGenesis(7, interval).Roster(), epoch))); got != 105 {
-		t.Errorf("the cut has %d batches", got)
-	}
-}
-
-// Whoever floods chooses the applications, and so whether the traffic is a mix. Here a height takes its work and 50 ms more.
+// Here a height takes its work and 50 ms more.
 func TestLanesThatFloodSeveralApplicationsCannotSlowEveryHeight(t *testing.T) {
 	const interval = 125 * time.Millisecond
 	txs := newTxs(100)
 	batch := weighBatch(&format.Batch{Txs: txs})
-	for _, mixed := range []bool{false, true} {
-		p := newPool(newLimits(7, interval, DefaultCapacity), 7, 0)
-		p.mixed, p.speed, p.pace, p.limits.windowWeight = mixed, 400*batch, interval, p.limits.cut
-		for lane, batches := range []int{200, 200, 2, 2, 2, 2, 2} {
-			p.addValid(newChain(lane, batches, txs)...)
-		}
-		for range 20 {
-			work := len(p.named(p.cut(0, 0, nil, testGenesis(7, interval).Roster(), epoch))) * batch
-			p.pace = max(interval, 50*time.Millisecond+time.Second*time.Duration(work)/time.Duration(p.speed))
-		}
-		if p.pace > 2*interval {
-			t.Errorf("a height has come to take %v", p.pace)
-		}
+	p := newPool(newLimits(7, interval, DefaultCapacity), 7, 0)
+	p.speed, p.pace, p.limits.windowWeight = 400*batch, interval, p.limits.cut
+	for lane, batches := range []int{200, 200, 2, 2, 2, 2, 2} {
+		p.addValid(newChain(lane, batches, txs)...)
+	}
+	for range 20 {
+		work := len(p.named(p.cut(0, 0, nil, testGenesis(7, interval).Roster(), epoch))) * batch
+		p.pace = max(interval, 50*time.Millisecond+time.Second*time.Duration(work)/time.Duration(p.speed))
+	}
+	if p.pace > 2*interval {
+		t.Errorf("a height has come to take %v", p.pace)
 	}
 }
 

@@ -69,19 +69,11 @@ func (p *pool) evenWeight(offers [][][]*held, roster genesis.Roster) int {
 	for _, weight := range weights {
 		even += min(weight, 2*max(honest, p.owedFront()))
 	}
-	part := shortPart
-	if p.mixed {
-		part = mixedPart
-	}
-	return max(even, int(part*float64(p.speed)*p.pace.Seconds()))
+	return max(even, int(shortPart*float64(p.speed)*p.pace.Seconds()))
 }
 
 // shortPart is the part of its time that a height may work at this node's speed, and not make the next one longer.
 const shortPart = 0.5
-
-// mixedPart is that for a mix of applications, since honest clients too crowd into a few lanes while the other
-// validators are busy. With all of the time, faulty lanes that send a mix could make each height longer than the last.
-const mixedPart = 0.75
 
 // leastCutPart is the part of the largest cut that a successor may always take.
 const leastCutPart = 16

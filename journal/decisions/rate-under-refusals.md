@@ -50,5 +50,5 @@ With retries, one core settled 24,500 of 81,000 a second on a shared machine. Ne
 ## What is left
 
 - The starved core is full at 30,000 a second with few signatures: the node has half, and the applications 40%. It does lose its clients.
-- Those runs gave a mix the whole speed. But lanes that flood three applications count as a mix, and then made each height longer than the last. Three quarters ends that, and has had no real run.
+- Those runs gave a mix the whole speed. But lanes that flood three applications count as a mix, and then made each height longer than the last. Three quarters ends that, and has had no real run. [It has since gone back to half](../bugs/lanes/mixed-floods-made-larger-cuts.md).
 - After a halt of 10 s on 100 machines, heights took 650 ms. Refusals do not explain that.

@@ -201,17 +201,6 @@ func (d *Door) Proven(sender format.Address, legs []format.Leg, weight int, now 
 	d.payers[d.slot(app, sender)].proven.add(w, now)
 }
 
-// Lopsided reports whether one application has lately had more than all others together, and there are others.
-func (d *Door) Lopsided() bool {
-	var most, all float64
-	for i := range d.apps {
-		if u := &d.apps[i]; u.all() > 0 {
-			most, all = max(most, u.all()/u.share), all+u.all()/u.share
-		}
-	}
-	return outweighs(most, all-most)
-}
-
 func outweighs(own, others float64) bool { return own > others && others >= forgotten }
 
 // Lanes is what waits to be ordered.
