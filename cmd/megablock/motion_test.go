@@ -7,7 +7,6 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/knownbug"
 )
 
 func TestAnotherMotionsCharterIsNotTakenForOnesOwn(t *testing.T) {
@@ -34,15 +33,5 @@ func TestAReviewNamesAGrantAndAdvisesQuarantine(t *testing.T) {
 	}
 	if next.Quarantine = true; motionNotes(old, next, nil) != nil {
 		t.Error("it advises what the motion does already")
-	}
-}
-
-func TestAnInstallThatNoValidatorCouldRunIsNotSent(t *testing.T) {
-	bug := knownbug.Expect(t, "amend does not check that any validator has the program of an application that it installs")
-	old := (&genesis.Genesis{Validators: []genesis.Validator{{Name: "v0", Power: 1, NodeKey: format.Address{1}}}}).Charter()
-	next := old.Clone()
-	next.Applications = append(next.Applications, genesis.NewTenant(genesis.Application{Name: "misspelt"}))
-	if len(risks(old, next, old.Roster, nil)) == 0 {
-		bug.Errorf("it sees no risk")
 	}
 }

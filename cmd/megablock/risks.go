@@ -98,6 +98,12 @@ func risks(old, next *genesis.Charter, roster genesis.Roster, all networkStatus)
 				risks = append(risks, fmt.Sprintf("%v (if another program than megablock reads that config, give --force)", err))
 			}
 		}
+		if part >= len(old.Applications) {
+			needQuorum("is known to have a program for "+t.Name, func(slot int) bool {
+				status := statusOf(slot)
+				return status != nil && (len(status.GetPrograms()) == 0 || slices.Contains(status.GetPrograms(), t.Name))
+			})
+		}
 		// One that cannot undo work has one program at a time, which is replaced only afterwards.
 		if part < len(old.Applications) && t.Rules != old.Applications[part].Rules && !t.SinglesOnly {
 			needQuorum(fmt.Sprintf("is known to have a program of %s with rules %d", t.Name, t.Rules), func(slot int) bool {

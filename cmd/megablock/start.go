@@ -29,6 +29,7 @@ func (c *cli) nodeOptions() (node.Options, error) {
 	return node.Options{
 		Home: c.home, Logger: c.logger(settings.Log), Release: release(),
 		AppCommand: []string{self, "app"}, BuiltIn: apps.Names(),
+		RenewPass: func(ctx context.Context) error { return renewPass(ctx, c.home) },
 	}, err
 }
 

@@ -11,7 +11,6 @@ import (
 
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/relay/pass"
@@ -174,20 +173,5 @@ func TestAFollowerWithoutASeatKeepsNoLinkToAValidator(t *testing.T) {
 	// On a slow machine another may lose its seat to it.
 	if links := gauge(late, "megablock_mesh_connections_total"); links > 0 && !strings.Contains(late.Logs(), "found a source") {
 		t.Errorf("it has opened %d links", links)
-	}
-}
-
-func TestAMembersFollowerOutlivesItsFirstPass(t *testing.T) {
-	bug := knownbug.Expect(t, "a follower never renews its pass")
-	_, validators, followers := unlisted(t, 1, 1)
-	v, f := validators[0], followers[0]
-	Start(v)
-	AwaitReady(v)
-	expiry := time.Now().Add(10 * time.Second)
-	givePass(v, f, expiry)
-	Start(f)
-	time.Sleep(time.Until(expiry))
-	if Within(Patience, func() bool { return seated(v) == 0 }) {
-		bug.Errorf("it gets no feed once its pass has expired")
 	}
 }

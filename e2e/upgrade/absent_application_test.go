@@ -67,3 +67,15 @@ func TestANodeIsReadyWithoutASuspendedApplicationThatHasNeverRun(t *testing.T) {
 	v.Amend("application counter state suspended")
 	AwaitReady(v)
 }
+
+func TestAnInstallThatNoValidatorCouldRunIsNotSent(t *testing.T) {
+	n := NewNetworkOf(t, BuiltIn("ledger"), 1)
+	v := n.Nodes[0]
+	Start(v)
+	AwaitReady(v)
+	n.AwaitCharter(HasEveryOperator)
+	install := `install counter 1 bundles ""`
+	RunFailing(t, "is known to have a program for counter", "amend", "--home", n.ClientHome(), "--timeout", Patience.String(), "--motion=1", "--key", v.Home.OperatorKeyFile(), install)
+	v.ServeCounter(Self(t))
+	n.Amend(install + `, install notary 1 bundles ""`)
+}

@@ -24,8 +24,8 @@ import (
 const (
 	// passOnTimeout bounds a submission's way from a follower that feeds others to a validator.
 	passOnTimeout = 5 * time.Second
-	// A follower warns every warnEvery once its pass has less than renewWithin left.
-	renewWithin, warnEvery = 14 * 24 * time.Hour, time.Hour
+	// A follower tries every renewEvery to renew a pass that has less than renewWithin left, and warns every warnEvery if that fails.
+	renewWithin, renewEvery, warnEvery = 60 * 24 * time.Hour, 30 * time.Second, time.Hour
 )
 
 // readPass returns the pass in a follower's home, or nil if there is none.
@@ -106,9 +106,11 @@ func (n *node) watchRelay(c *standing.Config) {
 	}
 }
 
-// followPass takes up a pass that is renewed, and warns of one that soon must be.
+// followPass takes up a pass that is renewed, and has one renewed that soon must be. So it does while
+// nobody feeds this follower, which then cannot hear that its validator has left or has other keys.
 func (n *node) followPass(ctx context.Context) error {
-	for held, warned := n.pass, (time.Time{}); wait.Sleep(ctx, reloadEvery); {
+	var tried, warned time.Time
+	for held, fed := n.pass, time.Now(); wait.Sleep(ctx, reloadEvery); {
 		if p, _ := n.readPass(); p != nil && !bytes.Equal(p.Bytes, held.Bytes) {
 			held = p
 			n.note(func(f *inForce) { f.pass = p })
@@ -117,9 +119,17 @@ func (n *node) followPass(ctx context.Context) error {
 				return err
 			}
 		}
-		if err := held.Holds(n.book.Coming(), time.Now().Add(renewWithin)); err != nil && time.Since(warned) > warnEvery {
+		if n.relay.IsFed() {
+			fed = time.Now()
+		}
+		due := held.Holds(n.book.Coming(), time.Now().Add(renewWithin)) != nil
+		if n.options.RenewPass == nil || !due && time.Since(fed) < renewEvery || time.Since(tried) < renewEvery {
+			continue
+		}
+		err := n.options.RenewPass(ctx)
+		if tried = time.Now(); err != nil && due && ctx.Err() == nil && time.Since(warned) > warnEvery {
 			warned = time.Now()
-			n.log.Warn("renew this follower's pass with 'megablock pass': it is about to expire or has, or its validator has other keys", "expiry", held.Expiry)
+			n.log.Warn("renew this follower's pass with 'megablock pass': it will expire or has, or its validator has other keys", "expiry", held.Expiry, "error", err)
 		}
 	}
 	return nil

@@ -190,6 +190,9 @@ func (r *Relay) PassOn(topic mesh.Topic, timeout time.Duration) {
 	})
 }
 
+// IsFed reports whether a follower has a source.
+func (r *Relay) IsFed() bool { return len(r.sources.current()) > 0 }
+
 // Distrust has a follower leave the source in a slot, which has lied, and keep away from it for a while.
 func (r *Relay) Distrust(slot int) { r.sources.ban(mesh.Peer(slot)) }
 

@@ -50,6 +50,9 @@ func (h Home) NetworkMark() string { return h.Path("NETWORK") }
 // MountMark returns the file in which an archive notes where the disks with its data are mounted.
 func (h Home) MountMark() string { return h.Path("MOUNT") }
 
+// PassRequestFile returns the path of the note of how a follower's pass was asked for, by which it renews that.
+func (h Home) PassRequestFile() string { return h.Path("pass.json") }
+
 // PassFile returns the path of the pass by which a follower finds its own sources.
 func (h Home) PassFile() string { return h.Path("pass") }
 

@@ -309,7 +309,9 @@ type GetStatusResponse struct {
 	// It is a validator that has no voting power, and gets none from a pending change.
 	Powerless bool `protobuf:"varint,45,opt,name=powerless,proto3" json:"powerless,omitempty"`
 	// The last format of a charter that its release follows. Zero stands for 2.
-	NewestFormat  uint64 `protobuf:"varint,60,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	NewestFormat uint64 `protobuf:"varint,60,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	// The applications that it could run: the built-in ones, and those in its configuration. Earlier releases list none.
+	Programs      []string `protobuf:"bytes,70,rep,name=programs,proto3" json:"programs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,6 +547,13 @@ func (x *GetStatusResponse) GetNewestFormat() uint64 {
 		return x.NewestFormat
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetPrograms() []string {
+	if x != nil {
+		return x.Programs
+	}
+	return nil
 }
 
 // A Stall is what a node knows of a height that does not commit.
@@ -1106,7 +1115,7 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1dmegablock/api/v1/status.proto\x12\x10megablock.api.v1\",\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
-	"\asamples\x18\x01 \x03(\fR\asamples\"\x98\b\n" +
+	"\asamples\x18\x01 \x03(\fR\asamples\"\xb4\b\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12!\n" +
@@ -1138,7 +1147,8 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\x04busy\x18! \x01(\bR\x04busy\x12\x1b\n" +
 	"\tnext_keys\x18, \x03(\tR\bnextKeys\x12\x1c\n" +
 	"\tpowerless\x18- \x01(\bR\tpowerless\x12#\n" +
-	"\rnewest_format\x18< \x01(\x04R\fnewestFormat\"\x83\x01\n" +
+	"\rnewest_format\x18< \x01(\x04R\fnewestFormat\x12\x1a\n" +
+	"\bprograms\x18F \x03(\tR\bprograms\"\x83\x01\n" +
 	"\x05Stall\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1b\n" +
