@@ -56,3 +56,10 @@ func TestTheKeysOfAnotherProgramsConfigMayDifferOnlyInCase(t *testing.T) {
 	files := map[string]string{"units.json": `{"name": "units", "config": {"m": 1, "M": 2}}`}
 	succeed(t, found(t, files, "--fund", treasurer.Checksummed(), "--application", "units.json"))
 }
+
+func TestAmendTakesTheRightConfigOfALedgerWithAssets(t *testing.T) {
+	ledger := genesis.Application{Name: "ledger", Issues: []string{"USD"}, Config: json.RawMessage(`{"assets": [{"name": "USD", "issuer": "` + treasurer.String() + `"}]}`)}
+	if got := risksOfInstalling(ledger); got != "" {
+		t.Errorf("amend says %q", got)
+	}
+}

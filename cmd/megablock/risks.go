@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/usertext"
 	"tidewater.example/megablock/internal/base/wait"
@@ -94,11 +95,11 @@ func risks(old, next *genesis.Charter, roster genesis.Roster, all networkStatus)
 	}
 	for part, t := range next.Applications {
 		if part >= len(old.Applications) || t.ConfigHash != old.Applications[part].ConfigHash {
-			if err := checkConfig(genesis.Application{Name: t.Name, Config: t.Config}, t.SinglesOnly); err != nil {
+			if err := checkConfig(t.Application, t.SinglesOnly); err != nil {
 				risks = append(risks, fmt.Sprintf("%v (if another program than megablock reads that config, give --force)", err))
 			}
 		}
-		if part >= len(old.Applications) {
+		if _, builtIn := apps.Lookup(t.Name); part >= len(old.Applications) && !builtIn {
 			needQuorum("is known to have a program for "+t.Name, func(slot int) bool {
 				status := statusOf(slot)
 				return status != nil && (len(status.GetPrograms()) == 0 || slices.Contains(status.GetPrograms(), t.Name))
