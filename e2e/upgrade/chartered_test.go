@@ -13,7 +13,8 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 )
 
-// That release makes the homes and the genesis. The chain has an archive, two amendments, an added application and an ABCI one.
+// That release makes the homes and the genesis. The chain has an archive, two amendments, an added application and an ABCI one,
+// and a vote for format 3 that it has rejected.
 func TestAChainOfTheFirstCharteredReleaseGoesOn(t *testing.T) {
 	adapter := KVStore(t, "socket")
 	former, err := CharteredRelease()
@@ -53,6 +54,10 @@ func TestAChainOfTheFirstCharteredReleaseGoesOn(t *testing.T) {
 	add(7)
 	ApplyKV(n, "count=1")
 	amend(2, "validator validator0 power 2")
+	early := SignedBy(n.Nodes[0].Key(n.Nodes[0].Home.OperatorKeyFile()), client.Vote(3, client.NodeLeg("set", format.Text("format"), format.Uint(3)))...)
+	if outcome := must.Get(n.Client.Submit(Patient(t), early)).Outcome; outcome.Code != format.CodeUnsupported {
+		t.Fatalf("an early vote for format 3 is %v", outcome)
+	}
 	b.Pay(n.Client)
 
 	StopCleanly(n.Nodes[1])

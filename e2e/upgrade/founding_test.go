@@ -47,7 +47,7 @@ func foundWith(t *testing.T, program, application string) *Network {
 	section, out := filepath.Join(dir, "application.json"), config.Home(filepath.Join(dir, "genesis"))
 	Check(t, os.WriteFile(section, []byte(application), 0o600))
 	founding := []string{
-		"genesis", "--out", string(out), "--network", "old", "--block-interval", BlockInterval.String(),
+		"genesis", "--out", string(out), "--network", "old", "--block-interval", genesis.MinBlockInterval.String(),
 		"--demo", "--fund", format.AddressOf(Alice).String(), "--application", section,
 	}
 	specs := must.Get(testnet.LocalNodes(1, 1, 0))

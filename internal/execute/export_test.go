@@ -6,6 +6,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/engine/contract"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 // SendNotice lets a test play a faulty proposer.
@@ -37,4 +38,9 @@ func (x *Executor) ObjectionTo(ctx context.Context, round contract.Round, transc
 	m.Node = must.Get(x.current().plan(&m, nil, transcript)).settlement.Node
 	m.Root = m.CombinedRoot()
 	return x.verify(ctx, round, m.Encode())
+}
+
+// NodeBy returns the node's sub-block that a release gives a megablock without a transcript.
+func (x *Executor) NodeBy(release order.Release, m *format.Manifest, batches []*format.Batch) format.SubBlock {
+	return must.Get(x.current().planBy(release, m, batches, nil)).settlement.Node
 }

@@ -109,6 +109,8 @@ type sitting struct {
 	genesisHash format.Hash
 	height      format.Height
 	time        int64
+	release     Release
+	ambiguous   *bool           // see [Ordering.Ambiguous]; a rejection does not undo it
 	asCouncil   bool            // the leg that is running is the council's
 	governor    *format.Address // for whose sake that leg is free, if it has a ration of its own
 
@@ -123,7 +125,7 @@ type sitting struct {
 }
 
 func (s *State) sit(time int64) *sitting {
-	t := &sitting{affairs: s.affairs, genesis: s.genesis, genesisHash: s.genesisHash, height: s.height + 1, time: time}
+	t := &sitting{affairs: s.affairs, genesis: s.genesis, genesisHash: s.genesisHash, height: s.height + 1, time: time, ambiguous: new(bool)}
 	t.changed, t.used = map[format.Address]format.Row{}, map[format.Address]int{}
 	t.announced = nil
 	t.votes = slices.DeleteFunc(slices.Clone(t.votes), func(v Vote) bool { return time-v.Time > VoteLife.Milliseconds() })
@@ -162,15 +164,18 @@ func (t *sitting) keep() {
 	t.pending = nil
 }
 
-// Try returns what the next height would say of a transaction's form, keys, reference and node legs, if that came first.
-func (s *State) Try(time int64, tx *format.Tx) format.Outcome {
-	if _, _, outcome := s.find(format.Position{}, tx, 1); outcome.Status == format.Rejected {
+// Try returns what the next height would say of a transaction's form, keys, price, reference and node legs, if that came first.
+func (s *State) Try(time int64, tx *format.Tx) format.Outcome { return s.try(s.sit(time), tx) }
+
+func (s *State) try(t *sitting, tx *format.Tx) format.Outcome {
+	part, b, outcome := s.find(format.Position{}, tx, 1)
+	if till := s.openTill(); till != nil && outcome.Status == format.Applied {
+		if outcome = t.charge(till, tx, partsOf(part, b), s.billFor(tx)); outcome.Status != format.Applied {
+			return outcome
+		}
+	} else if outcome.Status == format.Rejected {
 		return outcome
 	}
-	return s.sit(time).try(tx)
-}
-
-func (t *sitting) try(tx *format.Tx) format.Outcome {
 	if outcome := t.claim(tx); outcome.Status != format.Applied || !tx.IsNode() {
 		return outcome
 	}
@@ -198,6 +203,11 @@ func (t *sitting) close() (affairs, []format.Row) {
 		}
 		if c.Format >= genesis.Format3 {
 			c.HashConfigs(t.newest)
+			t.seatOperators(c)
+		}
+		if c.Council != t.newest.Council && t.hasFormat3() {
+			// An account can replace operators without a motion, and their votes would count as their successors'.
+			t.motions, t.votes = t.motions+1, nil
 		}
 		t.former, t.newest, t.newestHash = t.newest, c, c.Hash()
 		t.announced, t.namings = c, nil

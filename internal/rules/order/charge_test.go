@@ -131,3 +131,16 @@ func BenchmarkCharge(b *testing.B) {
 		})
 	}
 }
+
+func TestADryRunPaysThePriceFirst(t *testing.T) {
+	g := priced(t, &genesis.Prices{Leg: 100, Growth: 1, FounderRows: 1, FounderCredit: 5000}, account(1))
+	g.growth = 1
+	growing := g.sign(keyOf(2), legA)
+	g.growth = 0
+	for want, tx := range map[string]*format.Tx{format.CodeNoCredit: g.sign(keyOf(1), leg("give", format.Address{}, 5000)), format.CodeUnfunded: growing} {
+		if dry := g.View().Try(0, tx); dry.Code != want {
+			t.Errorf("the dry run is %v, want %s", dry, want)
+		}
+		g.want(want, tx)
+	}
+}

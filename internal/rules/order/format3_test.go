@@ -172,7 +172,7 @@ func TestNoGrantMakesARecordTooLongToFetch(t *testing.T) {
 	format3Mends(t, "a record can be longer than its bound", func() *governed { return adopted(t, 1) }, func(g *governed) bool {
 		const most = math.MaxUint64
 		longest := format.MaxCutBytes
-		for i := range int(g.Charter().MaxRows) - 1 {
+		for i := range int(g.Charter().MaxRows) - 2 { // beside the zero address and the operator
 			a := format.Address{1, byte(i), byte(i >> 8)}
 			if i%100 == 0 {
 				g.State = must.Get(order.Restore(g.genesis, g.last, &g.chain))
@@ -188,4 +188,42 @@ func TestNoGrantMakesARecordTooLongToFetch(t *testing.T) {
 		}
 		return longest > order.MaxRecordBytes(g.genesis)
 	})
+}
+
+func TestVotesDoNotOutlastAChangeOfCouncil(t *testing.T) {
+	format3Mends(t, "replaced operators' votes pass a motion", func() *governed { return named(t, 1, 1, 1, 1) }, func(g *governed) bool {
+		coup := leg("grant", account(9), 0, 1, 16)
+		if g.pass(leg("set", "council", account(1))); g.Charter().Format >= genesis.Format3 {
+			g.skip(genesis.Notice - 1)
+			g.want("", g.sign(keyOf(1), leg("accept")))
+		}
+		g.want("", g.vote(0, coup))
+		g.want("", g.vote(1, coup))
+		g.skip(genesis.Notice)
+		g.want("", g.sign(keyOf(1), leg("validator", "v0", "operator", account(2)), leg("validator", "v1", "operator", account(3)), leg("set", "council", format.Address{})))
+		g.skip(genesis.Notice)
+		g.want("", g.vote(2, coup))
+		return g.Row(account(9)) != nil
+	})
+}
+
+func TestAFullTableShutsOutNobodyWhoGoverns(t *testing.T) {
+	g := newGoverned(t, 1)
+	g.genesis.Prices, g.genesis.Validators[0].Name, g.genesis.Validators[0].ConsensusKey = &genesis.Prices{FounderRate: 1000}, "v0", account(50)
+	g.chain = chain{State: order.New(g.genesis), book: genesis.NewBook(g.genesis)}
+	g.want("", g.adoption(0))
+	g.skip(genesis.FirstNotice - 1)
+	g.enact(leg("set", "max_rows", 1))
+	prepared := func(key byte) *format.Tx { return g.referring(key, 1, leg("vote", int(g.Agenda().Number))) }
+	g.want(format.CodeTableFull, prepared(200))
+	g.enact(leg("set", "format", 3))
+	g.want("", prepared(200))
+	g.enact(g.rotation("v0", 1, 2), leg("set", "council", account(4)), leg("validator", "v0", "operator", account(3)))
+	g.want("", prepared(3))
+	g.want("", g.referring(4, 1, leg("accept")))
+	if row := g.Row(account(2)); row == nil || row.Rate != 1000 {
+		t.Errorf("the new node key has the row %+v", row)
+	}
+	g.want(format.CodeTableFull, g.referring(5, 1, legA))
+	must.Get(order.Restore(g.genesis, g.last, &g.chain))
 }

@@ -51,7 +51,7 @@ func TestNodeLegsOfFormat3KeepTheirResults(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	g := named(t, 1, 1)
 	g.enact(leg("set", "format", 3))
-	wantRoots(t, g, "e20179149c329faae6dc6626845fdee078fe0d34f18225fc56377015b9857d08", func(pick func(...any) any) []any {
+	wantRoots(t, g, "23336e69d848a49a6bdbe33821b11b6808c73767289d5d80c47739969cf41ca6", func(pick func(...any) any) []any {
 		key := func() byte { return pick(byte(50), byte(51), byte(60), byte(61), byte(62), byte(63), byte(64)).(byte) }
 		return []any{
 			leg("accept"), leg("set", "council", pick(format.Address{}, account(3))), leg("application", pick("a", "b"), "config", pick("", "{", "[ 1 ]")),
@@ -155,7 +155,7 @@ func TestAPricedChainOfFormat3KeepsItsRoots(t *testing.T) {
 	for i := range order.MaxGrantedRanges/format.MaxRanges + 2 {
 		g.order(g.sign(keyOf(1), leg("grant", format.Address{1, byte(i), byte(i >> 8)}, 0, 0, format.MaxRanges)))
 	}
-	if sum.String() != "e585ec398e1794d7c03bf3eee97a51b21754f89bd4079b2df59d7ede5222af08" {
+	if sum.String() != "d6270c5e555bf7e641564f2d8eff41e5c85383f4057df8d437387bec3ec405f6" {
 		t.Errorf("the roots sum to %s", sum)
 	}
 }

@@ -14,7 +14,7 @@ func (t *sitting) nominate(c *genesis.Charter, account format.Address) (f fault)
 		c.Nominee = format.Address{}
 	case account != format.Address{}:
 		c.Nominee = account
-		_, f = t.provide(account)
+		_, f = t.provideWith(spareRows, account)
 	case named < c.Roster.Quorum():
 		f = reject(format.CodeBadCall, "too few validators have an operator for any motion to pass")
 	default:

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 )
 
 // row returns an account's row as the legs so far have left it, and whether it has one.
@@ -33,12 +34,31 @@ func (t *sitting) lock(account format.Address) format.Address {
 
 // provide returns an account's row, which it opens if need be.
 func (t *sitting) provide(account format.Address) (format.Row, fault) {
+	return t.provideWith(0, account)
+}
+
+// Under format 3, those who govern get rows beyond the charter's limit, or a full table could end all amendments.
+// Node keys may take only half of those, since an operator can bring a new one each day.
+const spareRows = format.MaxValidators
+
+// seatOperators gives a charter's operators rows, which their prepared votes need for a reference.
+func (t *sitting) seatOperators(c *genesis.Charter) {
+	for _, operator := range c.Operators {
+		if operator.Key != (format.Address{}) {
+			_, _ = t.provideWith(spareRows, operator.Key) // Only the council itself could have used them all.
+			t.keep()
+		}
+	}
+}
+
+// provideWith is [sitting.provide] with so many rows beyond the charter's limit.
+func (t *sitting) provideWith(spare uint64, account format.Address) (format.Row, fault) {
 	row, ok := t.row(account)
 	if ok {
 		return row, nil
 	}
 	slot := t.table.count + t.opened
-	if limit := t.charter(t.height).MaxRows; uint64(slot) >= limit {
+	if limit := t.charter(t.height).MaxRows; uint64(slot) >= limit+spare {
 		return row, reject(format.CodeTableFull, "the charter allows %d rows", limit)
 	}
 	row = format.Row{Slot: slot, Account: account, Lock: account, AsOf: t.height, MaxRanges: format.DefaultRanges}

@@ -84,7 +84,7 @@ func (t *sitting) raiseRate(nodeKey format.Address, rate uint64) {
 	if rate == 0 {
 		return
 	}
-	if row, f := t.provide(nodeKey); f == nil {
+	if row, f := t.provideWith(spareRows/2, nodeKey); f == nil {
 		row.Rate = max(row.Rate, rate)
 		t.put(row)
 	}

@@ -33,7 +33,7 @@ func (v View) Try(time int64, tx *format.Tx) format.Outcome {
 	}
 	t := v.state.sit(time)
 	t.free(holder)
-	return t.try(tx)
+	return v.state.try(t, tx)
 }
 
 // holderOf returns the pending transaction that has an account's reference, or nil.

@@ -9,7 +9,7 @@
 **Fix.** `order.MaxRecordBytes` allows for every row that the genesis's window admits. Under charter format 3, all rows together can be granted 2^20 further ranges, so that bound holds.
 A budget for each height was the first idea. But a height must give back the references of all bundles that expire at it, and cannot refuse or put off those.
 
-**Cost.** A council can give 4,096 ranges to 257 accounts, and no more. A lying peer can make a node hold 79 MiB for one record with the default window, where it could 32.
+**Cost.** A council can give 4,096 ranges to 257 accounts, and no more. A lying peer can make a node hold 81 MiB for one record with the default window, where it could 32.
 A council under format 2 can still grant more.
 
 **Tests.** `TestNoGrantMakesARecordTooLongToFetch` and `TestARecordIsReadAlthoughItIsLongerThanACut`.
