@@ -14,3 +14,5 @@ A short life with renewals was the other choice. The follower would then need it
 **What remains.** While the validator is out of reach, a node goes by its last answer, or by the pass if it has had none since its start. A pass names a member and not a credential, so after a theft the member must be renamed.
 
 **Tests.** `TestARemovedMembersFollowerSubmitsNothing`, which was marked as failing, and `TestEveryNodeStopsFeedingARemovedMember`.
+
+**Why that stays.** A node cannot tell a silent validator that has removed a member from one that has not. To refuse would cut off every follower whose one validator is down, and all whose passes are from before [renewals](follower-never-renewed-its-pass.md).
