@@ -17,7 +17,6 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/keyfile"
-	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/printable"
 	"tidewater.example/megablock/internal/base/usertext"
 	"tidewater.example/megablock/internal/base/wholefile"
@@ -91,15 +90,22 @@ type passRequest struct {
 }
 
 func savePassRequest(home config.Home, flags *pflag.FlagSet, address string) (err error) {
-	r := passRequest{Nodes: must.Get(flags.GetStringSlice("node")), Mesh: address}
+	r := passRequest{Mesh: address}
+	if r.Nodes, err = flags.GetStringSlice("node"); err != nil {
+		return err
+	}
 	for flag, path := range map[string]*string{"ca": &r.CA, "cert": &r.Cert, "tokens": &r.Tokens} {
-		if given := must.Get(flags.GetString(flag)); given != "" {
+		if given := flags.Lookup(flag).Value.String(); given != "" {
 			if *path, err = filepath.Abs(given); err != nil {
 				return err
 			}
 		}
 	}
-	return wholefile.Write(home.PassRequestFile(), append(must.Get(json.Marshal(r)), '\n'), 0o644)
+	text, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return wholefile.Write(home.PassRequestFile(), append(text, '\n'), 0o644)
 }
 
 // renewalTimeout bounds each of a renewal's two tries.
