@@ -20,15 +20,15 @@ import (
 func (v *Verifier) Charters() []*genesis.Charter { return v.book.Charters() }
 
 // Links verifies consecutive encoded links, and keeps their charters. Links are counted from 0,
-// and it skips those that it has, unless one proves the last of them void.
+// and it skips those that it has, unless one proves them void.
 func (v *Verifier) Links(first int, links ...[]byte) error {
 	v.verifying.Lock()
 	defer v.verifying.Unlock()
 	v.linking.Lock()
 	defer v.linking.Unlock()
 	for i, link := range links {
-		if first+i == len(v.book.Charters())-1 {
-			v.disownFor(link)
+		if first+i < len(v.book.Charters()) {
+			v.disownFor(first+i, link)
 		}
 		if first+i < len(v.book.Charters()) {
 			continue
@@ -102,12 +102,15 @@ func (c *Client) knownTerms(ctx context.Context, l *link, r reading) (*Terms, er
 
 const bothHashes = 2 * len(format.Hash{})
 
-// splitHashes returns the two hashes of a node's root, or zeros.
-func splitHashes(hashes []byte) (head, charter format.Hash) {
-	if len(hashes) == bothHashes {
-		head, charter = format.Hash(hashes), format.Hash(hashes[len(head):])
+// provenCharter returns the newest charter that a reply names, or zero for none, and the node's root that its certificate must have.
+func provenCharter(reply *apiv1.GetLinksResponse) (root, charter format.Hash, ok bool) {
+	if hashes := reply.GetNodeHashes(); len(hashes) == bothHashes {
+		if charter = format.Hash(hashes[len(charter):]); charter != (format.Hash{}) {
+			return format.NodeRoot(format.Hash(hashes), charter), charter, true
+		}
 	}
-	return head, charter
+	// Only the head itself shows that there is no charter. It is longer than a tag and two hashes.
+	return format.Sum(reply.GetHead()), charter, len(reply.GetHead()) > 1+bothHashes
 }
 
 var errLinkMissing = unverifiable("the links stop short of the newest charter")
@@ -117,13 +120,8 @@ func (r reading) terms(reply *apiv1.GetLinksResponse) (*Terms, error) {
 	if err != nil {
 		return nil, err
 	}
-	head, charter := splitHashes(reply.GetNodeHashes())
-	// Only the head itself shows that there is no charter. It is longer than a tag and two hashes.
-	plain := charter == format.Hash{}
-	if plain {
-		head = format.Sum(reply.GetHead())
-	}
-	if format.NodeRoot(head, charter) != verified.Manifest.Node.Root || plain && len(reply.GetHead()) <= 1+bothHashes {
+	root, charter, ok := provenCharter(reply)
+	if !ok || root != verified.Manifest.Node.Root {
 		return nil, unverifiable("the charter of height %d is not the certified one", reply.GetHeight())
 	}
 	book := r.verifier.book
@@ -132,6 +130,9 @@ func (r reading) terms(reply *apiv1.GetLinksResponse) (*Terms, error) {
 		return nil, errLinkMissing
 	}
 	terms := &Terms{Certificate: verified, InForce: book.At(verified.Manifest.Height + 1)}
+	if newest.Start < terms.InForce.Start {
+		return nil, unverifiable("height %d lacks the charter from height %d, which a recovery may have voided", reply.GetHeight(), terms.InForce.Start)
+	}
 	if newest != terms.InForce {
 		terms.Pending = newest
 	}

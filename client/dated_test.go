@@ -23,13 +23,18 @@ import (
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
-// A dynasty is a network whose validators keep their keys, and change their powers. Its founder begins with 7 of 10.
+// A dynasty is a network whose validators change their powers. Its founder begins with 7 of 10.
 type dynasty struct {
 	*genesis.Book
 	links   [][]byte
 	time    int64 // what its certificates add to the first millisecond
 	signers []int // those of its certificates, unless all
+	rotates bool  // whether its amendments give the last validator another key
 }
+
+const rotated = 9 // the number of a validator's second key
+
+var plainHead = make([]byte, 100)
 
 func newDynasty() *dynasty {
 	validators := certificatetest.Validators(7, 1, 1, 1)
@@ -44,6 +49,9 @@ func (d *dynasty) amend(start format.Height, powers ...int64) []byte {
 	for slot, power := range powers {
 		c.Roster[slot].Power = power
 	}
+	if d.rotates {
+		c.Roster[3].ConsensusKey = format.AddressOf(certificatetest.Key(rotated))
+	}
 	must.Do(d.Add(c))
 	d.links = append(d.links, format.Link{Certificate: d.certify(d.manifest(start-genesis.Notice, nil)), Charter: c.Encode()}.Encode())
 	return d.links[len(d.links)-1]
@@ -51,12 +59,22 @@ func (d *dynasty) amend(start format.Height, powers ...int64) []byte {
 
 func (d *dynasty) manifest(height format.Height, results format.Results) *format.Manifest {
 	m := &format.Manifest{Height: height, Apps: make([]format.SubBlock, 1), Node: format.SubBlock{Root: format.NodeRoot(format.Hash{}, d.Newest().Hash()), Results: results.Root()}}
+	if len(d.Charters()) == 0 {
+		m.Node.Root = format.Sum(plainHead)
+	}
 	m.Root = m.CombinedRoot()
 	return m
 }
 
 func (d *dynasty) certify(m *format.Manifest, signers ...int) []byte {
-	return certificatetest.SignFor(d.Era(m.Height).Roster, certificatetest.Key, d.Genesis(), m, 1+d.time, slices.Concat(signers, d.signers)...)
+	roster := d.Era(m.Height).Roster
+	key := func(slot int) ed25519.PrivateKey {
+		if roster[slot].ConsensusKey != format.AddressOf(certificatetest.Key(slot)) {
+			slot = rotated
+		}
+		return certificatetest.Key(slot)
+	}
+	return certificatetest.SignFor(roster, key, d.Genesis(), m, 1+d.time, slices.Concat(signers, d.signers)...)
 }
 
 func (d *dynasty) at(height format.Height) []any {
@@ -134,10 +152,11 @@ func (c chronicler) results() format.Results {
 }
 
 func (c chronicler) GetLinks(_ context.Context, r *connect.Request[apiv1.GetLinksRequest]) (*connect.Response[apiv1.GetLinksResponse], error) {
-	hash := c.Newest().Hash()
-	return connect.NewResponse(&apiv1.GetLinksResponse{
-		Links: c.links[min(int(r.Msg.GetFirst()), len(c.links)):], Height: 500, Certificate: c.certify(c.manifest(500, nil)), NodeHashes: append(make([]byte, len(hash)), hash[:]...),
-	}), nil
+	reply := &apiv1.GetLinksResponse{Links: c.links[min(int(r.Msg.GetFirst()), len(c.links)):], Height: 500, Certificate: c.certify(c.manifest(500, nil)), Head: plainHead}
+	if hash := c.Newest().Hash(); len(c.links) > 0 {
+		reply.NodeHashes, reply.Head = append(make([]byte, len(hash)), hash[:]...), nil
+	}
+	return connect.NewResponse(reply), nil
 }
 
 func (c chronicler) GetRoots(_ context.Context, r *connect.Request[apiv1.GetRootsRequest]) (*connect.Response[apiv1.GetRootsResponse], error) {

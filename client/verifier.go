@@ -165,7 +165,7 @@ func (v *Verifier) review(charter *genesis.Charter) {
 	}
 	highest := min(v.Height(), charter.Start-1)
 	for _, c := range v.doubted {
-		if _, err := v.signatures.Verify(c.Bytes); err == nil {
+		if v.isValid(c) {
 			highest = max(highest, c.Manifest.Height)
 		}
 	}

@@ -1,10 +1,11 @@
 package client
 
-// A recovery can void the height that announced a charter which a client has kept. The client gives its last charter
-// up only if a quorum of that charter's own validators has since certified a chain without it, so retired keys cannot lead it back.
+// A recovery can void the heights that announced charters which a client has kept. The client gives charters
+// up only if a quorum of its newest validators has since certified a chain without them, so retired keys cannot lead it back.
 
 import (
 	"context"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -17,68 +18,95 @@ import (
 // reconsider looks into a reply that has added no link, and whose newest charter may not be the client's.
 func (c *Client) reconsider(ctx context.Context, l *link, reply *apiv1.GetLinksResponse) {
 	v := c.verifier
-	charters := v.Charters()
-	head, charter := splitHashes(reply.GetNodeHashes())
-	switch last := len(charters) - 1; {
-	case last < 1 || charter == format.Hash{}:
-	case charter == charters[last].Previous:
+	root, charter, ok := provenCharter(reply)
+	if !ok {
+		return
+	}
+	if newest := v.book.Find(charter); newest != nil {
 		v.verifying.Lock()
+		defer v.verifying.Unlock()
 		v.linking.Lock()
-		v.disown(charters[last], reply.GetCertificate(), head, charter)
-		v.linking.Unlock()
-		v.verifying.Unlock()
-	case v.book.Find(charter) == nil:
-		if response, err := l.bulk.GetLinks(ctx, connect.NewRequest(&apiv1.GetLinksRequest{First: uint32(last)})); err == nil {
-			_ = v.Links(last, response.Msg.GetLinks()...) // The caller finds out whether they have helped.
+		defer v.linking.Unlock()
+		if keep := slices.Index(v.Charters(), newest) + 1; keep > 0 || !newest.Adopted() {
+			v.disown(keep, reply.GetCertificate(), root)
+		}
+		return
+	}
+	// The node has a charter that does not follow the client's. Go back to where their links part.
+	newest := v.book.Newest()
+	for index, own := range slices.Backward(v.Charters()) {
+		response, err := l.bulk.GetLinks(ctx, connect.NewRequest(&apiv1.GetLinksRequest{First: uint32(index)}))
+		if err != nil {
+			return
+		}
+		if links := response.Msg.GetLinks(); len(links) > 0 {
+			_ = v.Links(index, links...) // The caller finds out whether they have helped.
+			if link, err := format.ParseLink(links[0]); err != nil || format.Sum(link.Charter) == own.Hash() || v.book.Newest() != newest {
+				return
+			}
 		}
 	}
 }
 
-// disownFor forgets the last charter if a link proves that another has taken its place.
-func (v *Verifier) disownFor(encoded []byte) {
+// disownFor forgets the charters from an index on, if a link proves that another has taken that place.
+func (v *Verifier) disownFor(index int, encoded []byte) {
 	link, err := format.ParseLink(encoded)
-	last, hash := v.book.Newest(), format.Sum(link.Charter)
-	if err != nil || hash == last.Hash() || v.laterWord(last, link.Certificate, link.Head, hash) == nil {
+	own, hash := v.Charters()[index], format.Sum(link.Charter)
+	root := format.NodeRoot(link.Head, hash)
+	if err != nil || hash == own.Hash() || v.laterWord(index, link.Certificate, root) == nil {
 		return
 	}
-	if rival, err := genesis.ParseCharter(link.Charter); err == nil && rival.Previous == last.Previous {
-		v.disown(last, link.Certificate, link.Head, hash)
+	if rival, err := genesis.ParseCharter(link.Charter); err == nil && rival.Previous == own.Previous {
+		v.disown(index, link.Certificate, root)
 	}
 }
 
-// disown forgets the last charter, given a [Verifier.laterWord] for one that does not follow it. The caller holds verifying and linking.
-func (v *Verifier) disown(last *genesis.Charter, evidence []byte, head, charter format.Hash) {
-	word := v.laterWord(last, evidence, head, charter)
+// disown keeps only so many charters, given a [Verifier.laterWord] for a node's root that excludes the next. The caller holds verifying and linking.
+func (v *Verifier) disown(keep int, evidence []byte, root format.Hash) {
+	word := v.laterWord(keep, evidence, root)
 	if word == nil {
 		return
 	}
-	v.book.Forget()
-	v.announced, v.unsaved = v.announced[:len(v.announced)-1], v.unsaved[:max(len(v.unsaved), 1)-1]
+	void := len(v.announced) - keep
+	v.book.Forget(keep)
+	v.announced, v.unsaved = v.announced[:keep], v.unsaved[:max(len(v.unsaved), void)-void]
 	for i := range v.kept {
 		v.kept[i].Store(nil)
 	}
-	v.top, v.doubted = nil, nil
-	v.highest.Store(uint64(word.Height))
-	v.book.Reach(word.Height)
+	highest := word.Height
+	// What was certified after that word is of the true chain, and no read may fall below it.
+	if v.top != nil && v.top.HeaderTime > word.Time && v.isValid(v.top) {
+		highest = max(highest, v.top.Manifest.Height)
+	} else {
+		v.top = nil
+	}
+	v.doubted = nil
+	v.highest.Store(uint64(highest))
+	v.book.Reach(highest)
 	v.reviews.Add(1)
-	if v.forgot != nil {
-		v.forgot(len(v.announced))
+	for index := keep; index < keep+void && v.forgot != nil; index++ {
+		v.forgot(index)
 	}
 }
 
-// laterWord returns a certificate that has a charter as its newest, if it is valid without the last charter,
-// is later than all that the verifier has seen, and is signed by a quorum of the last charter's validators.
-func (v *Verifier) laterWord(last *genesis.Charter, evidence []byte, head, charter format.Hash) *certificate.Certificate {
-	if last != v.book.Newest() {
+func (v *Verifier) isValid(c *Certificate) bool {
+	_, err := v.signatures.Verify(c.Bytes)
+	return err == nil
+}
+
+// laterWord returns a certificate of a node's root, if it is valid by the first so many charters,
+// is later than the newest link, and is signed by a quorum of that link's validators.
+func (v *Verifier) laterWord(keep int, evidence []byte, root format.Hash) *certificate.Certificate {
+	if keep >= len(v.announced) {
 		return nil
 	}
-	before := v.book.Before()
+	before := v.book.First(keep)
 	word, err := certificate.Following(before).Verify(evidence)
-	if err != nil || word.Manifest.Node.Root != format.NodeRoot(head, charter) || word.Height < before.Newest().Start {
+	if err != nil || word.Manifest.Node.Root != root || word.Height < before.Newest().Start {
 		return nil
 	}
 	announced, err := v.signatures.Verify(v.announced[len(v.announced)-1])
-	if err != nil || word.Time <= announced.Time || v.top != nil && word.Time <= v.top.HeaderTime {
+	if err != nil || word.Time <= announced.Time {
 		return nil
 	}
 	if roster := v.book.Coming(); powerIn(roster, before.Era(word.Height).Roster, word.Signers) < roster.Quorum() {

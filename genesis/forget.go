@@ -1,22 +1,23 @@
 package genesis
 
-// Before returns a book of all charters but the newest, of which there must be one.
-func (b *Book) Before() *Book {
-	before, charters := NewBook(b.genesis), b.Charters()
-	for _, c := range charters[:len(charters)-1] {
-		_ = before.Add(c) // They have followed each other once.
+// First returns a book of only so many of the charters.
+func (b *Book) First(count int) *Book {
+	first := NewBook(b.genesis)
+	for _, c := range b.Charters()[:count] {
+		_ = first.Add(c) // They have followed each other once.
 	}
-	return before
+	return first
 }
 
-// Forget drops the newest charter, for a client that has proof that a recovery voided it.
-func (b *Book) Forget() {
+// Forget drops all but so many charters, for a client that has proof that a recovery voided the rest.
+func (b *Book) Forget(keep int) {
 	b.adding.Lock()
 	defer b.adding.Unlock()
-	rest := b.Before()
+	rest := b.First(keep)
 	b.charters.Store(rest.charters.Load())
 	b.eras.Store(rest.eras.Load())
 	b.network.Store(rest.network.Load())
+	b.corrections.Store(rest.corrections.Load())
 	b.reached.Store(uint64(rest.Newest().Start))
 	b.changed.Fire()
 }

@@ -1,6 +1,6 @@
 // Keeps the verifier abreast of the network: its newest height, and its charters.
 import { Forged, proven, Refused, Unanswered } from "../errors.js";
-import { empty, equal } from "../format/bytes.js";
+import { empty, equal, hash, tag } from "../format/bytes.js";
 import { decodeReceipt } from "../format/results.js";
 import type { SignedTransaction } from "../format/transaction.js";
 import type { Certificate as Encoded, Receipt as Sent } from "../gen/megablock/api/v1/api_pb.js";
@@ -65,19 +65,26 @@ export class Chain {
   }
 
   /** Looks into a reply that has added no link, and whose newest charter may not be the client's. Resolves with whether that was void. */
-  async #reconsider(node: Node, links: number, { certificate, nodeHashes }: GetLinksResponse): Promise<boolean> {
+  async #reconsider(node: Node, links: number, { certificate, nodeHashes, head }: GetLinksResponse): Promise<boolean> {
     const { verifier } = this;
-    const [{ charters, newest }, named] = [verifier, nodeHashes.subarray(32)];
-    if (links < 2 || charters.length !== links + 1 || named.length !== 32) return false;
-    if (equal(named, charters[links - 1].hash)) {
+    // Only the head itself shows that there is no charter.
+    const [{ charters, newest }, plain] = [verifier, nodeHashes.length !== 64];
+    if (charters.length !== links + 1 || (plain && head.length <= 65)) return false;
+    const named = plain ? 0 : charters.findIndex((charter, i) => i > 0 && equal(charter.hash, nodeHashes.subarray(32)));
+    try {
+      if (named >= 0 && named < links) verifier.disown(named, certificate, plain ? hash(head) : hash(tag("N"), nodeHashes), () => true);
+    } catch {
+      // The node may only be behind.
+    }
+    // The node has a charter that does not follow the client's. Go back to where their links part.
+    for (let first = links - 1; named < 0 && first >= 0 && verifier.newest === newest; first--) {
+      const reply = await whileLinksCome(node, (signal) => node.api.getLinks({ first }, { signal }));
       try {
-        verifier.disown(certificate, nodeHashes, () => true);
+        reply.links.forEach((link, i) => verifier.addLink(first + i, link));
+        if (reply.links.length > 0) break;
       } catch {
-        // The node may only be behind.
+        // They may part earlier.
       }
-    } else if (!charters.some((charter) => equal(charter.hash, named))) {
-      const reply = await whileLinksCome(node, (signal) => node.api.getLinks({ first: links - 1 }, { signal }));
-      reply.links.forEach((link, i) => verifier.addLink(links - 1 + i, link));
     }
     return charters[links] !== newest;
   }

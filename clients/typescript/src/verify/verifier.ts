@@ -124,8 +124,8 @@ export class Verifier {
   addLink(index: number, sent: Uint8Array): void {
     const link = Uint8Array.from(sent); // A view would keep the whole reply in memory.
     const [encoded, head, bytes] = decode(link, (r) => [r.bytes(), r.raw(32), r.raw(r.left)]);
-    const rival = index === this.charters.length - 2 && !equal(this.newest.hash, hash(bytes));
-    if (rival) this.disown(encoded, concat(head, hash(bytes)), () => equal(decodeCharter(bytes).previous, this.charters[index].hash));
+    const rival = index < this.charters.length - 1 && !equal(this.charters[index + 1].hash, hash(bytes));
+    if (rival) this.disown(index, encoded, hash(tag("N"), head, hash(bytes)), () => equal(decodeCharter(bytes).previous, this.charters[index].hash));
     const known = this.charters.at(index + 1);
     if (known) return proven(equal(known.hash, hash(bytes)), "the link is of another charter than the one proven before");
     const before = this.newest;
@@ -150,24 +150,28 @@ export class Verifier {
   }
 
   /**
-   * Forgets the newest charter, which a recovery has voided, if a quorum of its own validators has since certified a node's root that excludes it.
+   * Keeps only so many links, since a recovery has voided the rest, if a quorum of the newest validators has since certified a node's root that excludes them.
    * So retired keys cannot lead the client back.
    */
-  disown(encoded: Uint8Array, nodeHashes: Uint8Array, excludes: () => boolean): void {
-    const [before, last] = this.charters.slice(-2);
+  disown(keep: number, encoded: Uint8Array, root: Uint8Array, excludes: () => boolean): void {
+    const [before, last, links] = [this.charters[keep], this.newest, this.#announced.length];
     const word = verifyCertificate(encoded, this.genesis.hash, () => before);
     const quorum = 3n * powerOf(signersIn(last, before, word.signers)) > 2n * powerOf(last.validators);
-    const later = word.height >= before.start && word.headerTime > this.#announced[this.#announced.length - 1];
-    if (!quorum || !later || !equal(word.node.state, hash(tag("N"), nodeHashes)) || !excludes()) return;
-    for (const list of [this.charters, this.#unsaved, this.#announced]) list.pop();
+    const later = word.height >= before.start && word.headerTime > this.#announced[links - 1];
+    if (!quorum || !later || !equal(word.node.state, root) || !excludes()) return;
+    // What was certified after that word is of the true chain, and no read may fall below it.
+    const since = [...this.#certificates].filter(([height, { certificate }]) => certificate.headerTime > word.headerTime && sameVoters(before, this.charterAt(height)));
+    this.charters.splice(keep + 1);
+    this.#announced.splice(keep);
+    this.#unsaved.splice(keep - links);
     this.#certificates.clear();
     this.#highest.clear();
     this.height = this.chartersKnown = 0;
-    this.#reach(word.height);
+    this.#reach(Math.max(word.height, ...since.map(([height]) => height)));
     try {
-      this.kept?.write(this.#nameOf(this.#announced.length), empty);
+      for (let index = keep; index < links; index++) this.kept?.write(this.#nameOf(index), empty);
     } catch {
-      // The next run then finds it void again.
+      // The next run then finds them void again.
     }
   }
 
