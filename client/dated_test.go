@@ -15,7 +15,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	ts "tidewater.example/megablock/internal/base/typescripttest"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
@@ -145,6 +144,7 @@ type chronicler struct {
 	outcome format.Outcome
 	pruned  bool
 	used    bool // by the row
+	far     bool // it shows its roots after others do
 }
 
 func (c chronicler) results() format.Results {
@@ -163,10 +163,13 @@ func (c chronicler) GetRoots(_ context.Context, r *connect.Request[apiv1.GetRoot
 	m, signers := c.manifest(500, nil), []int(nil)
 	if r.Msg.GetHeight() == 5 {
 		signers = []int{0}
-		if m = c.manifest(5, c.results()); c.pruned {
+		if c.pruned {
 			refusal := connect.NewError(connect.CodeOutOfRange, errors.New("pruned"))
 			refusal.AddDetail(must.Get(connect.NewErrorDetail(&apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_PRUNED})))
 			return nil, refusal
+		}
+		if m = c.manifest(5, c.results()); c.far {
+			time.Sleep(100 * time.Millisecond)
 		}
 	}
 	return connect.NewResponse(&apiv1.GetRootsResponse{Height: uint64(m.Height), CombinedRoot: m.Root.String(), Certificate: &apiv1.Certificate{Encoding: c.certify(m, signers...)}}), nil
@@ -207,26 +210,50 @@ func (c chronicler) serve(t *testing.T) string {
 	return server.URL
 }
 
-func TestAPastQuorumCannotForgeTheFateOfAReference(t *testing.T) { readBesideAForger(t, false) }
-
-func TestAPastQuorumThatShowsItsCertificateLeavesNoReferenceUndecided(t *testing.T) {
-	readBesideAForger(t, true)
+// useReference returns a transaction with reference 7 of the first key's account.
+func (d *dynasty) useReference(key ed25519.PrivateKey, asParty bool) *format.Tx {
+	draft := format.Draft{Genesis: d.Genesis().Hash(), Expiry: 15, Legs: []format.Leg{{App: "a"}}, Sections: format.Sections{Reference: 7}}
+	if asParty {
+		draft.Parties, draft.Actors = []format.Party{{Account: format.AddressOf(newKey(0)), Policy: format.OneKey(format.AddressOf(key))}}, []uint8{0}
+		draft.Seals = []format.Seal{draft.Seal(0, format.AddressOf(key), key)}
+	}
+	return must.Get(draft.Sign(key))
 }
 
-// readBesideAForger wants a reference's true fate. With showsPruned, the forger shows its certificate of a height that the others have pruned.
-func readBesideAForger(t *testing.T, showsPruned bool) {
+// Two nodes keep the height, and show two certificates. Either Alice's own payment has applied, and the other is forged with a key that is not hers.
+// Or hers has lapsed, and the other was rejected under her new key. The client hears the same in both cases.
+func TestNeitherOfTwoCertificatesOfAPastQuorumDecidesAReference(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	d, holder := newDynasty(), format.AddressOf(newKey(0))
+	d.amend(100, 1)
+	g := *d.Genesis()
+	g.Validators = slices.Clone(g.Validators)
+	for i, node := range []chronicler{
+		{tx: d.useReference(newKey(0), false)},
+		{tx: d.useReference(newKey(2), true), outcome: format.Outcome{Status: format.Rejected, Code: "funds"}, far: true},
+		{pruned: true},
+		{pruned: true},
+	} {
+		node.dynasty, node.used = d, true
+		g.Validators[i].API = node.serve(t)
+	}
+	for first := range 2 {
+		client := must.Get(New(Config{Genesis: &g, Retry: Retry{After: time.Hour, Tries: 4}}))
+		q := HistoryQuery{Subject: format.Subject{Account: holder, Reference: 7}, NewestFirst: true}
+		page, err := client.History(t.Context(), q, ReadOptions{Route: Route{Entry: []int{first}}})
+		if client.Close(); err == nil && len(page.Entries) > 0 {
+			t.Errorf("got %+v", page.Entries[0].Outcome)
+		}
+	}
+	ts.Concludes(t, `^Unanswered`, &g, 0, ts.Question{"reference", holder[:], 7, 3 * ts.Briefly})
+	ts.Concludes(t, `^Unanswered`, &g, 1, ts.Question{"roots", 5, 3 * ts.Briefly})
+}
+
+func TestAPastQuorumCannotForgeTheFateOfAReference(t *testing.T) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	d, alice, forger := newDynasty(), newKey(0), newKey(1)
 	d.amend(100, 1)
-	holder := format.AddressOf(alice)
-	sign := func(key ed25519.PrivateKey, asParty bool) *format.Tx {
-		draft := format.Draft{Genesis: d.Genesis().Hash(), Expiry: 15, Legs: []format.Leg{{App: "a"}}, Sections: format.Sections{Reference: 7}}
-		if asParty {
-			draft.Parties, draft.Actors = []format.Party{{Account: holder, Policy: format.OneKey(format.AddressOf(key))}}, []uint8{0}
-			draft.Seals = []format.Seal{draft.Seal(0, format.AddressOf(key), key)}
-		}
-		return must.Get(draft.Sign(key))
-	}
+	holder, sign := format.AddressOf(alice), d.useReference
 	own, byNewKey := sign(alice, false), sign(newKey(2), true)
 	unsigned := must.Get(format.ParseTx(append(slices.Clone(own.Signed()), byNewKey.Signature()...)))
 	for name, c := range map[string]struct {
@@ -237,20 +264,13 @@ func readBesideAForger(t *testing.T, showsPruned bool) {
 		"by a key that is not her lock": {own, sign(forger, true), true},
 		"with bytes that she did sign":  {byNewKey, own, false},
 	} {
-		if showsPruned && !c.pruned {
-			continue
-		}
 		t.Run(name, func(t *testing.T) {
-			undecided := t.Errorf
-			if showsPruned {
-				undecided = knownbug.Expect(t, "a past quorum's certificate of a pruned height leaves a reference undecided").Errorf
-			}
 			g := *d.Genesis()
 			g.Validators = slices.Clone(g.Validators)
 			for i := range g.Validators {
 				node := chronicler{dynasty: d, tx: c.real, pruned: c.pruned}
 				if i == 0 {
-					node = chronicler{dynasty: d, tx: c.forged, pruned: c.pruned && !showsPruned, outcome: format.Outcome{Status: format.Rejected, Code: "funds"}}
+					node = chronicler{dynasty: d, tx: c.forged, pruned: c.pruned, outcome: format.Outcome{Status: format.Rejected, Code: "funds"}}
 				}
 				g.Validators[i].API = node.serve(t)
 			}
@@ -259,7 +279,7 @@ func readBesideAForger(t *testing.T, showsPruned bool) {
 			must.Get(client.Terms(t.Context(), ReadOptions{}))
 			q := HistoryQuery{Subject: format.Subject{Account: holder, Reference: 7}, NewestFirst: true}
 			if page, err := client.History(t.Context(), q, ReadOptions{Route: Route{Entry: []int{0}}}); err != nil {
-				undecided("got %v", err)
+				t.Errorf("got %v", err)
 			} else if page.Entries[0].Outcome.Status != format.Applied {
 				t.Errorf("got %+v", page)
 			}

@@ -64,7 +64,7 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
     (urls ? new Client({ genesis, endpoints: urls.map((url) => ({ url })) }) : client()).query({ application, call: bytes(call), decode: hex }, { height, timeoutMs }),
   expiry: (application: string, timeoutMs?: number) => expiry(client(), application, timeoutMs),
   expiriesKeepUp: (application: string, c: Client = client()) => grows(() => expiry(c, application)),
-  roots: (height?: number) => client().roots({ height, ...patient }),
+  roots: (height?: number, timeoutMs: number = patient.timeoutMs) => client().roots({ height, timeoutMs }),
   receipt: (id: string, timeoutMs?: number) => client().receipt(id, { timeoutMs }),
   megablock: (height: number) => client().megablock({ height }),
   send: (transaction: string, timeoutMs?: number) => client().send(bytes(transaction), { timeoutMs }),
@@ -89,7 +89,8 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
     }
     return references;
   },
-  reference: async (account: string, reference: number) => (await client().reference(new Address(bytes(account)), BigInt(reference), patient))?.receipt.outcome.status ?? "none",
+  reference: async (account: string, reference: number, timeoutMs: number = patient.timeoutMs) =>
+    (await client().reference(new Address(bytes(account)), BigInt(reference), { timeoutMs }))?.receipt.outcome.status ?? "none",
   // Each step is a link, or a height and its certificate. The answer has the verifier's height after each, or 0 if it refused the step.
   heights: (steps: (string | [number, string])[]) => {
     const verifier = new Verifier(genesis);

@@ -9,7 +9,7 @@ import { type Certificate, digestOf, verifyCertificate } from "../verify/certifi
 import { holderSignedExpiry, verifySignatures } from "../verify/history.js";
 import { type Receipt, type Verifier, verifyReceipt } from "../verify/verifier.js";
 import { explain, type Node } from "./node.js";
-import type { Router } from "./router.js";
+import { avoidMs, type Router } from "./router.js";
 
 export const callMs = 10_000;
 /** How long a sync waits for more answers, if a faulty third could keep it from having enough. */
@@ -135,7 +135,7 @@ export class Chain {
   #weigh({ height, digest }: Certificate, nodes: Node[], signal?: AbortSignal): Promise<"upheld" | "contradicted" | "unshown" | "unheard"> {
     const { router, verifier } = this;
     const [same, other, heard]: Node[][] = [[], [], []];
-    const awaited = new Set(nodes.filter((node) => node.avoidedUntil <= performance.now()));
+    const awaited = new Set(nodes.filter((node) => node.silentUntil <= performance.now())); // One that is avoided for showing another must still be heard.
     const standing = () => (other.length > 0 ? "contradicted" : router.includesHonest(heard) || !router.isOwedAThird ? "unshown" : "unheard");
     return new Promise((resolve) => void Promise.all(nodes.map(async (node) => {
       try {
@@ -147,7 +147,10 @@ export class Chain {
       } catch (error) {
         const failure = explain(error);
         if (failure instanceof Refused && failure.code === "PRUNED") heard.push(node);
-        else if (!signal?.aborted) router.blame(node, failure);
+        else if (!signal?.aborted) {
+          router.blame(node, failure);
+          node.silentUntil = performance.now() + avoidMs;
+        }
       }
       awaited.delete(node);
       if (router.includesHonest(same)) resolve("upheld");

@@ -35,6 +35,8 @@ export class Node {
   readonly connection: Connection;
   roundTripMs = Infinity;
   avoidedUntil = 0;
+  /** Until when nobody waits for its word on a certificate of past validators, since it has failed to give one. */
+  silentUntil = 0;
   /** How many bytes of links it has sent. */
   linkBytes = 0;
 

@@ -6,7 +6,7 @@ import type { Verifier } from "../verify/verifier.js";
 import { type Access, type Endpoint, explain, Node } from "./node.js";
 import { after } from "./timers.js";
 
-const avoidMs = 10_000;
+export const avoidMs = 10_000;
 /** Nodes within this of the quickest eighth are as good as those. */
 const nearMs = 25;
 /** First attempts keep to one node for this long, so that they share a message, and it checks a shared signature once. */
