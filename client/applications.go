@@ -76,7 +76,7 @@ func (c *Client) findParts(ctx context.Context, legs []format.Leg) error {
 	return nil
 }
 
-// GenesisOf returns what an application's program starts from, which has any correction of its config.
+// GenesisOf returns what an application's program starts from, with any correction of its config by the charters that have been verified.
 // For one that [Client.Network] lacks, it returns that.
 func (c *Client) GenesisOf(application string) *genesis.Genesis {
 	g := c.Network()

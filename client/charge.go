@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -124,7 +125,7 @@ func charge(book *genesis.Book, tx *format.Tx, r format.Receipt, ordered func() 
 		return price, nil
 	}
 	if tx.IsNode() {
-		return nodeCharge(price, r.Outcome.Code)
+		return nodeCharge(price, r.Outcome)
 	}
 	if status <= format.Rejected { // An application may reject with any code, even one of ordering's.
 		if height, err := ordered(); err != nil {
@@ -132,6 +133,9 @@ func charge(book *genesis.Book, tx *format.Tx, r format.Receipt, ordered func() 
 		} else if height > 0 {
 			return book.At(height).Price(tx), nil
 		}
+	}
+	if isFarReference(r.Outcome) {
+		return price, nil
 	}
 	switch r.Outcome.Code {
 	case format.CodeDuplicate, format.CodeStaleReference, format.CodeUntimely, format.CodeTableFull, format.CodeNoCredit:
@@ -144,12 +148,17 @@ func charge(book *genesis.Book, tx *format.Tx, r format.Receipt, ordered func() 
 	return 0, nil
 }
 
+// isFarReference tells the one rejection as unsupported that ordering gives after it has charged. Its wording is part of the results.
+func isFarReference(o format.Outcome) bool {
+	return o.Code == format.CodeUnsupported && strings.HasPrefix(o.Reason, "the account's next reference ")
+}
+
 // nodeCharge is [charge] for node legs, which run as soon as they have paid.
-func nodeCharge(price uint64, code string) (uint64, error) {
-	switch {
+func nodeCharge(price uint64, o format.Outcome) (uint64, error) {
+	switch code := o.Code; {
 	case price == 0 || code == format.CodeUnfunded:
 		return 0, nil
-	case code == format.CodeUnauthorized || code == format.CodeUnsupported: // by ordering, or by a leg
+	case code == format.CodeUnauthorized || code == format.CodeUnsupported && !isFarReference(o): // by ordering, or by a leg
 		return 0, ErrChargeUnknown
 	}
 	return price, nil

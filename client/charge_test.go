@@ -36,6 +36,7 @@ func TestAChargeFollowsTheCharterOfTheHeightThatOrdered(t *testing.T) {
 		{"a single that its application rejects", 1, 0, rejected(format.CodeUnauthorized), 100, unasked, 10},
 		{"one with wrong keys", 1, format.NodePart, rejected(format.CodeUnauthorized), 200, 0, 0},
 		{"a duplicate", 1, format.NodePart, rejected(format.CodeDuplicate), 300, 0, 30},
+		{"a far reference", 1, format.NodePart, format.Reject(0, format.CodeUnsupported, "the account's next reference is at most 1 above 2"), 300, 0, 30},
 		{"a suspended single", 1, format.NodePart, rejected(format.CodeSuspended), 200, 0, 0},
 		{"an unfunded bundle", 2, format.NodePart, format.Outcome{Status: format.Refused, Code: format.CodeUnfunded}, 200, unasked, 0},
 		{"a free bundle that is rejected", 2, format.NodePart, rejected("funds"), 60, unasked, 0},

@@ -19,15 +19,15 @@ func (c *Client) orient(ctx context.Context, o ReadOptions) error {
 		if o.Height == 0 {
 			return c.sync(ctx, own)
 		}
-		c.seekLinks(ctx, own)
+		c.SeekLinks(ctx, own)
 		c.linksSought.Store(ctx.Err() == nil)
 		return nil
 	})
 }
 
-// seekLinks asks over a third of the power for the newest charter. It asks nobody twice and blames nobody, and takes at most
-// one try's time, or half of what the read has.
-func (c *Client) seekLinks(ctx context.Context, o ReadOptions) {
+// SeekLinks asks over a third of the power for the newest charter. It asks nobody twice and blames nobody, and takes at most
+// one try's time, or half of what the read has. Unlike [Client.Terms] it needs no chain that goes on, and proves nothing complete.
+func (c *Client) SeekLinks(ctx context.Context, o ReadOptions) {
 	patience := max(o.Route.Retry.or(c.retry).timeout(), defaultAfter)
 	if deadline, ok := ctx.Deadline(); ok {
 		patience = min(patience, time.Until(deadline)/2)

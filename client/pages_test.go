@@ -1,12 +1,16 @@
 package client_test
 
 import (
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/slowtest"
+	ts "tidewater.example/megablock/internal/base/typescripttest"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
 func TestAMegablockOfSeveralPagesIsReadAndFollowed(t *testing.T) {
@@ -39,5 +43,24 @@ func TestAMegablockOfSeveralPagesIsReadAndFollowed(t *testing.T) {
 		if next++; next > height+1 {
 			break
 		}
+	}
+}
+
+func TestTypeScriptKeepsThePagesBeforeOneThatFails(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	n := newNetwork(t, 1)
+	height, singles := n.SettleBacklog()
+	var firsts, others atomic.Int64
+	n.corrupt(t, lie(func(r *apiv1.GetMegablockRequest) {
+		if r.FirstPart == 0 {
+			firsts.Add(1)
+		} else if others.Add(1) == 1 {
+			r.Height += 1000
+		}
+	}))
+	ts.Concludes(t, fmt.Sprintf("^%d$", singles*len(n.Genesis.Applications)), n.Genesis, 0, ts.Question{"settled", height})
+	if firsts.Load() > 1 {
+		t.Errorf("it asked %d times for the first page", firsts.Load())
 	}
 }

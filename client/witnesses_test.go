@@ -87,7 +87,21 @@ func TestTheSearchForLinksHoldsUpNoReadOfAHaltedChain(t *testing.T) {
 		node.Set(apitest.Health{Lag: 1000})
 	}
 	c := n.defaultClient()
-	if c.SeekLinks(t.Context(), time.Minute); c.Avoided() > 0 {
+	if c.SeekLinks(t.Context(), client.ReadOptions{Route: client.Route{Retry: client.Retry{After: time.Minute, Tries: len(n.nodes)}}}); c.Avoided() > 0 {
 		t.Errorf("it avoids %d sound nodes", c.Avoided())
 	}
+}
+
+func TestTypeScriptReadsWhatIsFinalOnAHaltedChain(t *testing.T) {
+	t.Parallel()
+	n, settled := written(t)
+	for _, node := range n.nodes[:2] {
+		node.Set(apitest.Health{Lag: 1000})
+	}
+	n.nodes[2].Stop()
+	n.nodes[3].Stop()
+	ts.Concludes(t, `"status":"applied"`, n.Genesis, 0, ts.Question{"receipt", settled.ID, 120_000})
+	ts.Concludes(t, `^{"values"`, n.Genesis, 0, ts.Question{"read", apitest.Notes, [][]byte{note("a").Key}, 2, 120_000})
+	ts.Concludes(t, `^Unanswered`, n.Genesis, 0, ts.Question{"roots", 0, ts.Briefly})
+	ts.Concludes(t, `^Unanswered`, n.Genesis, 0, ts.Question{"receipt", n.Sign(7, 5, sink).ID, ts.Briefly})
 }

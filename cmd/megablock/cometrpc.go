@@ -64,11 +64,10 @@ func (c *cli) cometRPC(ctx context.Context, application string, f gatewayFlags) 
 		return fmt.Errorf("%s is no ABCI application: use 'megablock tx' and 'megablock query'", application)
 	}
 	part, _ := s.Network().Part(application)
-	var settings abci.Settings
-	if config := s.GenesisOf(application).Applications[part].Config; len(config) > 0 {
-		if err := json.Unmarshal(config, &settings); err != nil {
-			return fmt.Errorf("the config of %s: %w", application, err)
-		}
+	s.SeekLinks(ctx, client.ReadOptions{})
+	chainID, err := chainIDOf(s.Client, application)
+	if err != nil {
+		return err
 	}
 	key, err := loadAccountKey(s.home, f.from)
 	if err != nil {
@@ -86,9 +85,14 @@ func (c *cli) cometRPC(ctx context.Context, application string, f gatewayFlags) 
 		return fmt.Errorf("%w: choose another --listen", err)
 	}
 	defer listener.Close()
-	chainID := cmp.Or(settings.ChainID, application)
 	server := &http.Server{ReadTimeout: 10 * time.Second, Handler: cometrpc.Handler(ctx, cometrpc.Config{
-		Network: s, Application: application, Part: part, ChainID: chainID, Timeout: f.timeout,
+		Network: s, Application: application, Part: part, Timeout: f.timeout,
+		ChainID: func(ctx context.Context) (string, error) {
+			if _, err := s.Terms(ctx, client.ReadOptions{}); err != nil {
+				return "", err
+			}
+			return chainIDOf(s.Client, application)
+		},
 		Wrap: func(call []byte, last format.Height) (*format.Tx, error) {
 			return signUntil(s.Client, client.Transaction{Key: key, Legs: []format.Leg{{App: application, Call: call}}}, last)
 		},
@@ -102,6 +106,18 @@ func (c *cli) cometRPC(ctx context.Context, application string, f gatewayFlags) 
 		return err
 	}
 	return nil
+}
+
+// chainIDOf goes by the charters that have been verified, since the council may correct a config.
+func chainIDOf(c *client.Client, application string) (string, error) {
+	var settings abci.Settings
+	part, _ := c.Network().Part(application)
+	if config := c.GenesisOf(application).Applications[part].Config; len(config) > 0 {
+		if err := json.Unmarshal(config, &settings); err != nil {
+			return "", fmt.Errorf("the config of %s: %w", application, err)
+		}
+	}
+	return cmp.Or(settings.ChainID, application), nil
 }
 
 // signUntil signs a transaction that no height after last can order, unless that is zero.

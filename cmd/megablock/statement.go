@@ -117,6 +117,7 @@ func (c *cli) statement(ctx context.Context, s *session, name string, f statemen
 	ctx, cancel := s.withoutTimeout(ctx) // which is for the nodes, and would cut a long statement short
 	defer cancel()
 	chain := timedChain{s, f.timeout}
+	s.SeekLinks(ctx, client.ReadOptions{}) // The council may have corrected the ledger's config.
 	statement, err := db.Statement(ctx, chain, s.GenesisOf(ledger.App.Name), account.Address(), period, f.assets...)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)

@@ -6,7 +6,6 @@ import { chargeOf, openingsOf, priceOf, rowsNeeded } from "./format/price.js";
 import { hasUsed } from "./format/row.js";
 import { type Body, decodeTransaction, expiryOf, type SignedTransaction } from "./format/transaction.js";
 import type { Address } from "./format/values.js";
-import type { SubBlock } from "./gen/megablock/api/v1/api_pb.js";
 import { callMs, Chain } from "./net/chain.js";
 import { type Fate, Fates } from "./net/fates.js";
 import { completePage, findNewest, type Page, type Paging, readPage } from "./net/histories.js";
@@ -21,7 +20,7 @@ import type { Query, Row, Schema } from "./schema.js";
 import { bodyFor, draft, signTogether, type Transaction } from "./signing.js";
 import type { Certificate } from "./verify/certificate.js";
 import { type Entry, isLegsRejection, placeOf, type Subject } from "./verify/history.js";
-import { type Megablock, verifyMegablock, verifyOrdered } from "./verify/megablock.js";
+import { type Megablock, Pages, verifyOrdered } from "./verify/megablock.js";
 import { verifyRead } from "./verify/state.js";
 import { type Receipt, Verifier } from "./verify/verifier.js";
 
@@ -30,8 +29,6 @@ const readHedgeMs = 500;
 /** A megablock may be slow because it is large. */
 const megablockMs = 120_000;
 const megablockHedgeMs = 5000;
-/** Every page of a megablock but the last has this much, or a liar could drip it a part at a time. */
-const leastPageBytes = 64 << 20;
 const submitMs = 180_000;
 const mostSignings = 20;
 const searchedPages = 10;
@@ -130,7 +127,7 @@ export class Client {
 
   /**
    * The credit that its sender or the public paid for the transaction of a receipt, or undefined if the receipt does not show that.
-   * Before charter format 3 it leaves out the row that a first reference or lock has bought.
+   * Before charter format 3 it leaves out the row that a first reference or lock has bought: see `showsRows`.
    */
   async charge(receipt: Receipt, transaction: Transaction | Body, limits: Limits = {}): Promise<bigint | undefined> {
     await this.#learnCharters(limits, receipt.height);
@@ -141,6 +138,15 @@ export class Client {
     }));
     const openings = receipt.outcome.status === "applied" ? openingsOf(this.#verifier.charterAt(receipt.ordered), body) : 0n;
     return price === undefined ? undefined : price + openings + (receipt.marks?.rowCharge ?? 0n);
+  }
+
+  /** Whether `charge`, once it has resolved, includes every row that the transaction may have bought. */
+  showsRows({ id, ordered, marks }: Receipt, body: Body): boolean {
+    // A bundle's receipt names the height that settled it. None buys a row before the first charter.
+    const earliest = Math.max(expiryOf(id) - this.genesis.window + 1, this.#verifier.charters.at(1)?.start ?? 0);
+    const charter = this.#verifier.charterAt(body.legs.length > 1 ? earliest : ordered);
+    const isFree = charter.prices.row === 0n && this.#verifier.charterAt(ordered).prices.row === 0n;
+    return Boolean(marks?.rowCharge) || charter.format >= 3 || isFree || rowsNeeded(body).length === 0;
   }
 
   /** Sends signed bytes until they have a receipt. It is safe to repeat, and throws `Lapsed` or `Unsettled`. */
@@ -188,9 +194,11 @@ export class Client {
   /** What has become of a transaction. Only a receipt and `lapsed` are proven. */
   async receipt(id: string, limits: Limits = {}): Promise<Exclude<Fate, "undecided">> {
     const canonical = hex(unhex(id.trim(), 32));
-    await this.#refresh(limits);
+    await this.#refresh(limits, true);
     return this.#persist(async () => {
-      const fate = await this.#fates.ask(canonical);
+      const [synced, first] = [this.#chain.synced, await this.#fates.ask(canonical)];
+      // A receipt is final, even while the chain stands. Any other fate must be recent.
+      const fate = typeof first === "string" && !synced ? await this.#chain.refresh().then(() => this.#fates.ask(canonical)) : first;
       if (fate === "undecided") throw new Unanswered("too few nodes agree on the transaction's fate");
       return fate;
     }, limits);
@@ -265,21 +273,20 @@ export class Client {
   }
 
   /** All that a height settled, with its transactions, and the purses between each bundle's legs. */
-  megablock(options: ReadOptions = {}): Promise<Megablock & { height: number }> {
-    return this.#at({ timeoutMs: megablockMs, ...options }, async (node, heights, signal) => {
-      const ask = (where: object) => node.bulk.getMegablock({ withTransactions: true, paged: true, ...where }, { signal });
-      const { height, megablock: first } = await ask(heights);
-      const certificate = await this.#chain.certificate(node, Number(height), first?.certificate);
-      const parts: SubBlock[] = [];
-      for (let page = first; ; page = (await ask({ height, firstPart: parts.length })).megablock) {
-        proven(page?.parts.length && parts.length + page.parts.length <= certificate.applications.length + 1, "a page has no parts, or too many");
-        parts.push(...page.parts);
-        if (page.nextPart === 0) return { ...(await verifyMegablock(certificate, first?.transcript ?? empty, parts, signal)), height: certificate.height };
-        proven(page.nextPart === parts.length && parts.length <= certificate.applications.length, "the next page does not follow");
-        const sent = page.parts.flatMap((part) => [part.results, ...part.segments.flatMap((segment) => segment.transactions)]);
-        proven(sent.reduce((size, { length }) => size + length, 0) >= leastPageBytes, "parts are left out without need");
-      }
+  async megablock({ timeoutMs = megablockMs, ...options }: ReadOptions = {}): Promise<Megablock & { height: number }> {
+    const left = limitsFrom({ timeoutMs, signal: options.signal });
+    const ask = (node: Node, where: object, signal: AbortSignal) => node.bulk.getMegablock({ withTransactions: true, paged: true, ...where }, { signal });
+    let pages = await this.#at({ timeoutMs, ...options }, async (node, heights, signal) => {
+      const { height, megablock } = await ask(node, heights, signal);
+      const certificate = await this.#chain.certificate(node, Number(height), megablock?.certificate);
+      return Pages.begin(certificate, megablock?.transcript ?? empty).with(megablock, signal);
     }, megablockHedgeMs);
+    // Each page is verified as it comes, so any node can give the next.
+    while (!pages.whole) {
+      const [before, where] = [pages, { height: BigInt(pages.height), firstPart: pages.nextPart }];
+      pages = await this.#ask(left(), megablockHedgeMs, async (node, signal) => before.with((await ask(node, where, signal)).megablock, signal), true);
+    }
+    return { ...pages.megablock, height: pages.height };
   }
 
   /** An application's schema. It is verified if the charter holds its hash. */
@@ -350,6 +357,7 @@ export class Client {
   /** An application's index. One that the client does not know may just have been installed. */
   async #part(application: string, { timeoutMs, signal }: Limits): Promise<number> {
     const find = () => this.#verifier.newest.applications.findIndex((a) => a.name === application);
+    if (find() < 0) await this.#refresh({ timeoutMs, signal }, true);
     if (find() < 0) await this.sync({ timeoutMs, signal });
     const part = find();
     wellFormed(part >= 0, `the network has no application "${application}"`);
@@ -364,8 +372,8 @@ export class Client {
     });
   }
 
-  #refresh(limits: Limits): Promise<void> {
-    return this.#chain.fresh ? Promise.resolve() : this.#persist(() => this.#chain.refresh(), limits);
+  #refresh(limits: Limits, thePast = false): Promise<void> {
+    return this.#chain.fresh ? Promise.resolve() : this.#persist(() => (thePast ? this.#chain.refreshForThePast() : this.#chain.refresh()), limits);
   }
 
   /** Repeats work that chooses its own nodes. */
@@ -374,14 +382,14 @@ export class Client {
     return this.#chain.router.race({ attempt, hedgeMs: timeoutMs, timeoutMs, signal });
   }
 
-  async #ask<T>({ timeoutMs = readMs, signal }: Limits, hedgeMs: number, attempt: (node: Node, signal: AbortSignal) => Promise<T>): Promise<T> {
-    await this.#refresh({ timeoutMs, signal });
+  async #ask<T>({ timeoutMs = readMs, signal }: Limits, hedgeMs: number, attempt: (node: Node, signal: AbortSignal) => Promise<T>, thePast = false): Promise<T> {
+    await this.#refresh({ timeoutMs, signal }, thePast);
     return this.#chain.router.race({ attempt, hedgeMs, timeoutMs, signal });
   }
 
   /** Asks for something at a height. */
   #at<T extends { height: number }>(options: ReadOptions, ask: Asking<T>, hedgeMs = readHedgeMs): Promise<T> {
-    return this.#ask(options, hedgeMs, this.#holding(options, ask));
+    return this.#ask(options, hedgeMs, this.#holding(options, ask), Boolean(options.height));
   }
 
   /** An attempt that holds its answer to the heights that were asked for. */

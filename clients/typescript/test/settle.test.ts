@@ -32,12 +32,13 @@ test("a bundle with a feed settles, on a stream and in a call", async () => {
   }
 });
 
+async function credit() {
+  const body = JSON.stringify({ account: alice.address.hex, minHeight: client.height });
+  const reply = await fetch(new URL("megablock.api.v1.NodeService/GetAccount", urls[0]), { method: "POST", headers: { "content-type": "application/json" }, body });
+  return BigInt(((await reply.json()) as { credit: string }).credit);
+}
+
 test("the price before signing is the charge of the receipt, and what the account loses", async () => {
-  const credit = async () => {
-    const body = JSON.stringify({ account: alice.address.hex, minHeight: client.height });
-    const reply = await fetch(new URL("megablock.api.v1.NodeService/GetAccount", urls[0]), { method: "POST", headers: { "content-type": "application/json" }, body });
-    return BigInt(((await reply.json()) as { credit: string }).credit);
-  };
   const to = newKey().address;
   for (const terms of [{ legs: [pay(to)], growth: 200n }, { legs: [pay(to), pay(to, 2n ** 62n)] }, { legs: [leg("", "give", alice.address, 1n)] }, { legs: [leg("", "open", to)] }]) {
     await client.submit({ key: alice, legs: [pay(to)] }); // Earlier tests' payments are then below the client's height.
@@ -53,6 +54,12 @@ test("the price before signing is the charge of the receipt, and what the accoun
   assert.equal(before - (await credit()), price, "a first reference buys a row");
 });
 
+test("a reference that is too far above the others is charged, and shown so", async () => {
+  const transaction = { key: alice, legs: [pay(newKey().address)], reference: (1n << 64n) - 1n };
+  const [price, before, receipt] = [await client.price(transaction, patient), await credit(), await client.submit(transaction)];
+  assert.deepEqual([receipt.outcome.status, await client.charge(receipt, transaction, patient), before - (await credit())], ["rejected", price, price]);
+});
+
 test("a receipt shows the row that it bought, and the reference that it used", async () => {
   const [newcomer, poor] = [newKey(), newKey()];
   await client.submit({ key: alice, legs: [pay(newcomer.address, 10n)] });
@@ -61,6 +68,7 @@ test("a receipt shows the row that it bought, and the reference that it used", a
     const [price, receipt] = [await client.price(transaction, patient), await client.submit(transaction)];
     assert.deepEqual(receipt.marks, { rowCharge: client.charter.prices.row, usedReference });
     assert.deepEqual([await client.charge(receipt, transaction, patient), price > client.charter.prices.row], [price, true]);
+    assert.ok(client.showsRows({ ...receipt, marks: undefined }, bodyFor(transaction, genesis.hash, 1n)));
     assert.ok(belongs({ account: key.address, reference: 1n }, { transaction: bodyFor(transaction, genesis.hash, 1n), receipt }));
     const { settled } = await client.megablock({ ...patient, height: receipt.height });
     assert.deepEqual(settled.find((s) => s.receipt.id === receipt.id)?.receipt.marks, receipt.marks);

@@ -67,6 +67,7 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
   roots: (height?: number, timeoutMs: number = patient.timeoutMs) => client().roots({ height, timeoutMs }),
   receipt: (id: string, timeoutMs?: number) => client().receipt(id, { timeoutMs }),
   megablock: (height: number) => client().megablock({ height }),
+  settled: async (height: number) => (await client().megablock({ height, timeoutMs: 1_200_000 })).settled.length,
   send: (transaction: string, timeoutMs?: number) => client().send(bytes(transaction), { timeoutMs }),
   submitBundle: async (application: string) =>
     (await client().submit({ key: new Key(new Uint8Array(32)), legs: [leg(application, "a"), leg(application, "b")] })).outcome.status,

@@ -9,10 +9,30 @@ A new Go client first asks over a third for links, as the TypeScript client's sy
 
 **Cost.** A call to each endpoint for each such height. Where only an archive keeps the height, the holder of those keys can now prevent an answer.
 
-**What remains.** If no honest endpoint keeps the height, or there is only one endpoint, or none as for a `Verifier`, the client sees exactly what it would if the forgery were true: today's certificates commit to no earlier height but through the chain of all headers between, which is pruned too.
-To refuse all such heights would end every archive's use after a change of keys. That is done only for the reference of a prepared file, which nothing else ties to its time. A root of all manifests would close both.
-
-Tests: `TestAPastQuorumCannotForgeAHeightThatOthersKeep`, and for the rest `TestRetiredKeysCannotForgeAReceiptOfTheirOwnTime`.
+Tests: `TestAPastQuorumCannotForgeAHeightThatOthersKeep`, and for what remains `TestRetiredKeysCannotForgeAReceiptOfTheirOwnTime`.
 
 A model-run test of this fix found that it delayed a receipt on a halted chain by 10 s (chisel-1). The live nodes refused to name a newest height, and the search for links had them avoided. It now blames nobody.
 Test: `TestTheSearchForLinksHoldsUpNoReadOfAHaltedChain`.
+
+## Two certificates of one height
+
+Beside a forger who showed its certificate of a height that the validators had pruned, Go left a reference undecided, and TypeScript answered. That looked like a fault of Go's, and was one of TypeScript's.
+It avoided the first node whose certificate was contradicted, and then took the other's without waiting for that node. So it believed the forger whenever it had asked the honest archive first. It now waits for every node that has not been silent, as Go does.
+
+No client can decide there by certificates and entries. Let two nodes, each with under a third of the power, show two valid certificates of one height. One has the holder's own transaction as applied, and the other has one under another key as rejected.
+Either the first is true, and the forger has made a key up. Or the first had lapsed, the holder had replaced its keys, and the second is true. The replies are the same, and the fates are opposite.
+The marked test had hidden that: its honest validators called a height pruned and yet showed its entries, which no node does. `TestNeitherOfTwoCertificatesOfAPastQuorumDecidesAReference` replaces it.
+
+## What remains
+
+**A client that reaches only retired keys** and has saved no later link cannot be helped. Take a chain on which those keys were never retired, and went on to sign what the forger shows. That client gets the same bytes in both, and must believe them in the second. So this part is a limit.
+
+**A height that no honest endpoint keeps** is an open bug, and so is `reference` for a prepared file beside an archive (edges-3). Today's certificates do commit to every earlier height, through the chain of headers. These ways to use that were worked through, and none is built:
+
+- Walk the archive's headers from a height that today's validators show. That is ten headers for each second of the gap, 26 million for a month, for one read. It would mend tests, whose gaps are short, and no real network.
+- Start the walk from the nearest link, which every node keeps. That bounds it by the time between two amendments, which may be a year.
+- Have nodes keep every thousandth certificate for ever. A validator that came by a snapshot lacks those, and cannot verify them for the same reason, so in time nobody could vouch for them.
+- Ask today's validators for the row. It shows that the number is used, and neither by what nor with which outcome.
+- Refuse all such heights. That ends every archive's use after a change of keys. It is done only for a prepared file's reference, which nothing else ties to its time.
+
+A root of all manifests in each manifest would close it with a short proof. That is a new format of history and of every certificate, and would not cover the heights before it.

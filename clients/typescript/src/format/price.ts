@@ -36,6 +36,7 @@ export function rowsNeeded(body: Body): Address[] {
 
 /** Ordering looks at the reference after it has charged. */
 const referenceCodes = ["duplicate", "stale_reference", "untimely", "table_full", "no_credit"];
+const isFarReference = (outcome: Outcome) => outcome.status === "rejected" && outcome.code === "unsupported" && outcome.reason.startsWith("the account's next reference ");
 
 /**
  * What was taken for the transaction of a receipt, or undefined if nothing shows whether or at what prices it paid.
@@ -48,7 +49,7 @@ export async function chargeOf(
   const [price, code] = [priceOf(charterAt(ordered), body), "code" in outcome ? outcome.code : ""];
   if (part !== nodePart) return price;
   if (outcome.status === "refused" && code === "unfunded") return 0n;
-  if (!body.legs[0].application) return price > 0n && (code === "unauthorized" || code === "unsupported") ? undefined : price;
+  if (!body.legs[0].application) return price > 0n && (code === "unauthorized" || (code === "unsupported" && !isFarReference(outcome))) ? undefined : price;
   const bundle = body.legs.length > 1;
   let steady = true;
   for (let c = charterAt(ordered); steady && c.start > Math.max(Number(body.expiry) - window + 1, 0); ) {
@@ -58,6 +59,6 @@ export async function chargeOf(
   if (steady && (price === 0n || outcome.status === "applied" || outcome.status === "expired")) return price;
   const height = bundle && (outcome.status === "applied" || outcome.status === "rejected") && (await findOrdered());
   if (height) return priceOf(charterAt(height), body);
-  if (referenceCodes.includes(code)) return price;
+  if (referenceCodes.includes(code) || isFarReference(outcome)) return price;
   return ["expired", "suspended", "backlog"].includes(code) && (bundle || (body.reference && code === "backlog")) ? undefined : 0n;
 }

@@ -34,8 +34,10 @@ export class Chain {
   // These are by the wall clock, which also runs while a laptop sleeps.
   #syncedAt = -Infinity;
   #polledAt = -Infinity;
+  #linksSoughtAt = -Infinity;
   #turn = 0;
   #refreshing?: Promise<unknown>;
+  #seeking?: Promise<void>;
   /** The certificates of past validators that have been held against what other nodes show. */
   readonly #passed = new WeakSet<Certificate>();
 
@@ -168,16 +170,19 @@ export class Chain {
     await this.certificate(node, height, reply.certificate?.encoding);
   }
 
-  /** Asks every node for its height, until the answers must include an honest validator's. */
-  sync(): Promise<void> {
+  /** Asks every node for its height, until the answers must include an honest validator's. For `thePast`, it will do in the end that they show their links. */
+  sync(thePast = false): Promise<void> {
     const { router } = this;
     return new Promise((resolve, reject) => {
       const [asked, answered, failures] = [new Set<Node>(), new Set<Node>(), [] as unknown[]];
+      const halted = new Set<Node>(); // They have shown all their links, and know no newest height.
       let timer: ReturnType<typeof setTimeout> | undefined;
       let over = false;
+      const suffice = (nodes: Set<Node>) => router.includesHonest(nodes) || (!router.isOwedAThird && nodes.size > 0);
       const done = () => {
         clearTimeout(timer);
-        if (!over) this.#syncedAt = this.#polledAt = Date.now();
+        if (!over && suffice(answered)) this.#syncedAt = this.#polledAt = Date.now();
+        if (!over) this.#linksSoughtAt = Date.now();
         over = true;
         resolve();
       };
@@ -186,11 +191,13 @@ export class Chain {
         for (const node of router.nodes.filter((node) => !asked.has(node))) { // a new charter may bring new ones
           asked.add(node);
           this.follow(node).then(() => answered.add(node), (error: unknown) => {
-            failures.push(explain(error));
-            router.blame(node, failures.at(-1));
+            const failure = explain(error);
+            failures.push(failure);
+            if (thePast && failure instanceof Refused && failure.code === "CATCHING_UP") halted.add(node);
+            else router.blame(node, failure);
           }).finally(review);
         }
-        const [mayDoWithFewer, allHeard] = [!router.isOwedAThird && answered.size > 0, answered.size + failures.length === asked.size];
+        const [mayDoWithFewer, allHeard] = [suffice(new Set([...answered, ...halted])), answered.size + failures.length === asked.size];
         if (router.includesHonest(answered) || (mayDoWithFewer && allHeard)) return done();
         if (mayDoWithFewer) timer ??= setTimeout(done, patienceMs);
         if (!allHeard) return;
@@ -203,11 +210,22 @@ export class Chain {
 
   /** Whether `refresh` has nothing to do. */
   get fresh(): boolean {
-    return !this.#refreshing && !this.#syncDue && !this.#pollDue;
+    return !this.#refreshing && this.synced && !this.#pollDue;
   }
 
-  get #syncDue(): boolean {
-    return Date.now() - this.#syncedAt > (this.verifier.genesis.window * this.intervalMs) / 2;
+  /** Whether it has heard the newest height within half a window. */
+  get synced(): boolean {
+    return !this.#isStale(this.#syncedAt);
+  }
+
+  #isStale(time: number): boolean {
+    return Date.now() - time > (this.verifier.genesis.window * this.intervalMs) / 2;
+  }
+
+  /** `refresh` for a read of what is final, which needs no chain that goes on. */
+  async refreshForThePast(): Promise<void> {
+    if (this.synced) return this.refresh();
+    if (this.#isStale(this.#linksSoughtAt)) await (this.#seeking ??= this.sync(true).finally(() => (this.#seeking = undefined)));
   }
 
   get #pollDue(): boolean {
@@ -216,7 +234,7 @@ export class Chain {
 
   /** Syncs if the client has not for half a window, and otherwise asks one more node now and then, so that none can keep it in the past. */
   async refresh(): Promise<void> {
-    if (this.#syncDue) {
+    if (!this.synced) {
       this.#refreshing ??= this.sync().finally(() => (this.#refreshing = undefined));
     } else if (this.#pollDue) {
       const { nodes } = this.router;

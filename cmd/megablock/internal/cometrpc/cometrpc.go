@@ -52,7 +52,8 @@ type Config struct {
 	Network     Network
 	Application string
 	Part        format.Part
-	ChainID     string
+	// ChainID returns the one in force.
+	ChainID func(context.Context) (string, error)
 	// Wrap signs an envelope for a call to the application. Unless last is zero, no later height may order it.
 	Wrap func(call []byte, last format.Height) (*format.Tx, error)
 	// Timeout bounds each caller's wait.
@@ -106,6 +107,10 @@ func (g *gateway) status(c *rpc.Context) (*results.ResultStatus, error) {
 	if err != nil {
 		return nil, err
 	}
+	chainID, err := g.ChainID(ctx)
+	if err != nil {
+		return nil, err
+	}
 	m, nobody := certificate.Manifest, make(ed25519.PubKey, ed25519.PubKeySize)
 	sub, _ := m.SubBlock(g.Part)
 	status := &results.ResultStatus{
@@ -115,7 +120,7 @@ func (g *gateway) status(c *rpc.Context) (*results.ResultStatus, error) {
 		ValidatorInfo: results.ValidatorInfo{Address: nobody.Address(), PubKey: nobody},
 	}
 	info := &status.NodeInfo
-	info.Network, info.Version = g.ChainID, version
+	info.Network, info.Version = chainID, version
 	// The gateway is no peer, but clients refuse these if they are empty.
 	info.Moniker, info.ListenAddr, info.DefaultNodeID = "megablock", "none", "0000000000000000000000000000000000000000"
 	return status, nil

@@ -126,7 +126,8 @@ async function transaction(id) {
     }));
     fill(legs, t.legs?.map((leg, i) => legOf(t, leg, i)));
   };
-  const showCharge = credit => credit === undefined || fill(about.querySelector('.charge'), `${number(credit)} credit`);
+  const showCharge = (credit, showsRows) => credit === undefined ||
+    fill(about.querySelector('.charge'), `${number(credit)} credit`, !showsRows && ', and the price of a row if the account had none yet');
   show(t);
   return [card(heading, about, verifyTransaction(t, network, showCharge, show)), t.legs && card(legs)];
 }

@@ -83,7 +83,7 @@ export const verifyTransaction = (t, network, showCharge, showProven) => verdict
     ...t, memo: memo.length > 0 && printable(JSON.stringify(sdk.textOf(memo))),
     legs: t.legs.map((leg, i) => ({...leg, call: kit ? printable(calls[i]) : leg.call})),
   });
-  client.charge(receipt, entry.transaction, limits).catch(noteFailure).then(showCharge, () => {});
+  client.charge(receipt, entry.transaction, limits).catch(noteFailure).then(credit => showCharge(credit, client.showsRows(receipt, entry.transaction)), () => {});
   return `${kit ? 'the outcome, the parties and the calls' : 'the outcome and the parties'}, with any memo. The rest is this node’s word`;
 });
 
