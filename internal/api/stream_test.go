@@ -236,7 +236,7 @@ func TestAFloodOfCopiesIsRefusedAndNoOtherTransactionOfItsStream(t *testing.T) {
 	t.Parallel()
 	chain, node := start(t)
 	node.Set(apitest.Health{Lose: true, Trust: true})
-	s, batch := openStream(t, chain, node), slices.Repeat([][]byte{chain.Sign(0, 5, sink).Bytes}, 4096)
+	s, batch := openStream(t, chain, node), slices.Repeat([][]byte{chain.Sign(0, 5, sink).Bytes}, 2048)
 	var sent uint64
 	for len(s.refused) == 0 && sent < 1<<18 {
 		s.send(batch...)

@@ -42,6 +42,8 @@ type Config struct {
 	Proposes func(validator mesh.Peer, height format.Height, round int) bool
 	// Now replaces the wall clock where that decides whether a transaction has ended. It may be nil.
 	Now func() time.Time
+	// OnFalseReuse is for tests: see [replica.Config].
+	OnFalseReuse func(error)
 
 	// HaltHeight, unless it is zero, is the last height that an application commits.
 	//

@@ -20,7 +20,7 @@ const shortInterval = 125 * time.Millisecond
 func newTimedCluster(t *testing.T, interval, callTime time.Duration) *cluster {
 	g := vaultGenesis(2)
 	g.BlockInterval.Duration = interval
-	c := newCluster(t, g)
+	c := newClusterWith(t, g, nil) // To compute reused work again would take time.
 	for _, n := range c.nodes {
 		for _, p := range n.processes {
 			p.callTime.Store(int64(callTime))

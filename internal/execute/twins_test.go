@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"fmt"
+	"reflect"
 	"testing"
 	"testing/synctest"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/execute/oddity"
 	"tidewater.example/megablock/internal/rules/order"
 )
 
@@ -83,6 +85,80 @@ func TestABundleNeverGetsTheResultOfItsTwin(t *testing.T) {
 					c.decideAsOne(0)
 					c.expect(c.nodes[0], []format.ID{txs[1].ID}, growth.want)
 					c.auditAll()
+				})
+			})
+		}
+	}
+}
+
+// twinnings has a change for each field of a draft. Some fields are valid only beside others, which both twins then have.
+var twinnings = map[string]struct{ both, one func(s *oddity.Specimen) }{
+	"Genesis": {}, // The door refuses it.
+	"Salt":    {}, // All twins differ in it.
+	"Seals":   {}, // They follow from the parties.
+	"Expiry":  {one: func(s *oddity.Specimen) { s.Expiry-- }},
+	"Legs":    {one: func(s *oddity.Specimen) { s.Legs[1] = leg("b", "unknown", 0, 0) }},
+	"Memo":    {one: func(s *oddity.Specimen) { s.Memo = []byte{1} }},
+	"Growth":  {one: func(s *oddity.Specimen) { s.Growth = 1 }},
+	"Feeds":   {one: func(s *oddity.Specimen) { s.Feeds = []format.Feed{{Leg: 1, Offset: len(s.Legs[1].Call)}} }},
+	"Parties": {one: func(s *oddity.Specimen) { actFor(s, 1) }},
+	"Actors":  {both: func(s *oddity.Specimen) { actFor(s, 0, 1) }, one: func(s *oddity.Specimen) { s.Actors = []uint8{1, 0} }},
+
+	"Reference": {one: func(s *oddity.Specimen) { s.Reference = 1 + s.Salt }},
+	"NotBefore": {both: withTimes, one: func(s *oddity.Specimen) { s.NotBefore++ }},
+	"NotAfter":  {both: withTimes, one: func(s *oddity.Specimen) { s.NotAfter++ }},
+}
+
+// actFor has the first leg act for the first of some founders, and the second for the last.
+func actFor(s *oddity.Specimen, some ...int) {
+	for _, founder := range some {
+		account := format.AddressOf(founders[founder])
+		s.Parties = append(s.Parties, format.Party{Account: account, Policy: format.Policy{Threshold: 1, Keys: []format.Address{account}}})
+	}
+	s.Actors = []uint8{0, uint8(len(some) - 1)}
+}
+
+func withTimes(s *oddity.Specimen) {
+	actFor(s, 1)
+	s.Reference, s.NotBefore, s.NotAfter = 1+s.Salt, 1, 1<<50
+}
+
+// A field that a draft gains fails this until it has twins.
+func TestTwinsThatDifferInAnyOneFieldGetTheirOwnResults(t *testing.T) {
+	t.Parallel()
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[format.Draft]()) {
+		change, known := twinnings[field.Name]
+		if !known && !field.Anonymous {
+			t.Errorf("no twins differ in %s", field.Name)
+		}
+		if change.one == nil {
+			continue
+		}
+		for _, powers := range [][]int64{{1}, {4, 3, 2, 1}} {
+			t.Run(fmt.Sprint(field.Name, powers), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					c := newCharteredCluster(t, powers...)
+					bundle := func(first string, changed bool) *format.Tx {
+						s := oddity.Specimen{Draft: c.draft(leg("a", first, 0, 0), leg("b", "touch", 0, 0))}
+						if change.both != nil {
+							change.both(&s)
+						}
+						if changed {
+							change.one(&s)
+						}
+						tx := must.Get(s.Blank(format.AddressOf(founders[0])))
+						c.txs[tx.ID] = tx
+						return tx
+					}
+					c.submit(touching("a"))
+					c.decideAsOne(0)
+					for _, doomed := range []bool{true, false} {
+						c.enqueue([]*format.Tx{bundle("unknown", doomed), bundle("touch", !doomed), bundle("unknown", doomed)})
+						c.decideAsOne(0)
+						if ran := must.Get(format.ParseTranscript(c.blocks[c.Newest()-1].Transcript)); len(ran) != 3 {
+							t.Errorf("%d of the three have run", len(ran))
+						}
+					}
 				})
 			})
 		}

@@ -224,6 +224,7 @@ func brief(o format.Outcome) string {
 // testingT is what the harness needs of a *testing.T or a *rapid.T.
 type testingT interface {
 	Helper()
+	Errorf(format string, args ...any)
 	Fatalf(format string, args ...any)
 	Cleanup(func())
 }

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"time"
 
 	"tidewater.example/megablock/internal/app/protocol"
@@ -128,9 +130,25 @@ func (s *session) executeUnlessKept(ctx context.Context, request protocol.Execut
 	}
 	select {
 	case <-k.sealed:
-		return protocol.ExecuteResponse{Version: k.response.Version, Root: k.response.Root, Results: results}, k.err
+		response := protocol.ExecuteResponse{Version: k.response.Version, Root: k.response.Root, Results: results}
+		if s.replica.onFalseReuse != nil && k.err == nil {
+			s.computeAgain(ctx, request, response)
+		}
+		return response, k.err
 	case <-ctx.Done():
 		s.forget(k)
 		return protocol.ExecuteResponse{}, ctx.Err()
+	}
+}
+
+// computeAgain checks a response that was reused. It covers the resolver's reuse too, since that is in the kept branch.
+func (s *session) computeAgain(ctx context.Context, request protocol.ExecuteRequest, reused protocol.ExecuteResponse) {
+	fresh, err := s.execute(ctx, request)
+	if err != nil {
+		return
+	}
+	s.releaseLater(fresh.Version)
+	if fresh.Root != reused.Root || !bytes.Equal(fingerprintsOf(fresh.Results), fingerprintsOf(reused.Results)) {
+		s.replica.onFalseReuse(fmt.Errorf("%s has reused %v at height %d, and computes %v", s.replica.Name, reused.Results, request.Height, fresh.Results))
 	}
 }

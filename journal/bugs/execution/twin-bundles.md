@@ -13,4 +13,6 @@ and `LegGrowth` had been added to the protocol's encoder and not to that. So the
 No version of the rules can keep an old wrong result, since it came from a pass that history does not hold. A node that replays such a height dissents there, as it did before the fix.
 
 **Tests.** `TestABundleNeverGetsTheResultOfItsTwin` fails without the fix, with each of four sets of powers. `TestWorkIsReusedForNoRequestThatDiffersInAnyField` varies every field of a request, by reflection.
-The executor's tests compute every result again in a serial oracle, which now passes growth and actors too.
+`TestTwinsThatDifferInAnyOneFieldGetTheirOwnResults` does so for every field of a transaction. The executor's test clusters compute all reused work again, and fail on a difference.
+`TestNoSenderStopsTheChain` sends twins to four real validators beside the traffic of `workloads/smoke.json`. With the old comparison planted it fails under equal and unequal powers.
+The executor's tests also compute every result again in a serial oracle, which now passes growth and actors too.
