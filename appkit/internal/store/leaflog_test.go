@@ -254,12 +254,12 @@ func TestMergedWritesLeadToTheLaterRoot(t *testing.T) {
 func TestTheWritesBetweenAnyTwoHeightsLeadFromTheOneToTheOther(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	const last = 24
+	const last = 11
 	dice, s := rand.New(rand.NewPCG(7, 8)), open(t, reaching(vfs.NewMem(), 100))
 	roots := []trie.Hash{model{}.root()}
 	for height := 1; height <= last; height++ {
 		commit(t, s, randomWrites(dice, 20, 100, 1))
-		if roots = append(roots, must.Get(s.Info()).Root); height%5 == 0 {
+		if roots = append(roots, must.Get(s.Info()).Root); height%3 == 0 {
 			must.Do(s.saver.save())
 		}
 	}

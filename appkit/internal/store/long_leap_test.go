@@ -13,7 +13,6 @@ import (
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
-	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 // countWrites returns how many writes lead from one height to another.
@@ -25,16 +24,20 @@ func countWrites(s *Store, from, to format.Height) (count int, err error) {
 }
 
 func TestAShortLeapIsServedHoweverMuchHasChangedSince(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	t.Parallel()
-	const valueBytes = 220_000
-	s := open(t, reaching(vfs.NewMem(), 1000))
-	for height := range maxMergedBytes/valueBytes + 10 {
+	const valueBytes, last = 1000, 20
+	options := reaching(vfs.NewMem(), last)
+	options.mergedBytes = last / 2 * valueBytes
+	s := open(t, options)
+	for height := range last {
 		commit(t, s, model{"hot": fmt.Sprint(height, strings.Repeat("x", valueBytes))})
 		must.Do(s.saver.save())
 	}
 	if count, err := countWrites(s, 1, 3); count != 1 || err != nil {
 		t.Errorf("two heights have %d writes: %v", count, err)
+	}
+	if _, err := countWrites(s, 1, last); !errors.Is(err, protocol.ErrBadQuery) {
+		t.Errorf("all heights are merged within the bound: %v", err)
 	}
 }
 

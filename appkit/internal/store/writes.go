@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -64,6 +65,7 @@ type merge struct {
 	segments []*segment
 	unsaved  []wayBack
 	end      state // where the last leads; held
+	room     int   // see [maxMergedBytes]
 
 	undone [][groupsEachPage][]trie.Change // by unsaved step: what the page's keys held before it
 
@@ -85,7 +87,7 @@ func (s *Store) beginMerge(from format.Height) *merge {
 	defer s.saver.mu.Unlock()
 	log.mu.Lock()
 	defer log.mu.Unlock()
-	m := &merge{log: log, end: log.end}
+	m := &merge{log: log, end: log.end, room: cmp.Or(s.options.mergedBytes, maxMergedBytes)}
 	m.segments, _ = stepsSince(log.segments, from)
 	// A save puts its steps in the log before it lets go of them.
 	m.unsaved = slices.DeleteFunc(slices.Clone(s.saver.steps), func(back wayBack) bool { return back.height < max(from, log.end.height) })
@@ -206,7 +208,7 @@ func (m *merge) appendRecords(records []trie.Change, segments []*segment, step i
 		}
 		it.SetBounds(cellKey(c.from(), c.kind, first), cellKey(c.from(), c.kind, first+trie.Fanout))
 		for it.First(); it.Valid() && err == nil; it.Next() {
-			if scanned += len(it.Value()); scanned > maxScannedBytes || len(m.cells)+len(it.Value())+len(records)*trie.RecordOverhead > maxMergedBytes {
+			if scanned += len(it.Value()); scanned > maxScannedBytes || len(m.cells)+len(it.Value())+len(records)*trie.RecordOverhead > m.room {
 				return nil, fmt.Errorf("%w: too much has changed since height %d", protocol.ErrBadQuery, segments[0].from())
 			}
 			err = eachRecord(it.Value(), func(r record) {
