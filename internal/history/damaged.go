@@ -39,6 +39,9 @@ func (s *Store) NoteLoss(height format.Height, err error) bool {
 	if !errors.Is(err, batchlog.ErrNotFound) || errors.Is(err, batchlog.ErrUnreadable) || !s.Keeps(height) {
 		return false
 	}
+	if len(s.Damaged()) == 0 { // The backfill may mend it before any application meets it.
+		s.logger.Warn("the disk has lost data of a height, so it is fetched again: have the disk checked", "height", height)
+	}
 	_ = s.SetDamaged(height, true) // A failed write fails the store, which Run reports.
 	return true
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/lane/batchlog"
 	"tidewater.example/megablock/internal/rules/order"
 )
 
@@ -177,5 +179,20 @@ func TestABatchFileThatIsPutBackIsReadAgain(t *testing.T) {
 			}
 		}
 		f.close()
+	}
+}
+
+func TestALossIsLoggedWhoeverMeetsIt(t *testing.T) {
+	t.Parallel()
+	g := historytest.Genesis(4, 1, window)
+	f := open(t, g, vfs.NewMem(), Retention{})
+	f.add(historytest.NewChain(g).Next(nil))
+	var log strings.Builder
+	f.logger = slog.New(slog.NewTextHandler(&log, nil))
+	for range 2 {
+		f.NoteLoss(1, batchlog.ErrNotFound)
+	}
+	if strings.Count(log.String(), "have the disk checked") != 1 {
+		t.Errorf("it logs %q", log.String())
 	}
 }
