@@ -15,6 +15,7 @@ import (
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/node/config"
 )
 
@@ -140,5 +141,24 @@ func TestThePageDrawsWhatItCallsVerifiedFromTheProof(t *testing.T) {
 		p.do(chromedp.Navigate(retell(t, n.Nodes[0], c.truth, c.told) + c.view))
 		p.see(".proof", "Verified")
 		p.see("#detail .card", c.truth)
+	}
+}
+
+func TestThePageVerifiesOnlyWhatWasLookedUp(t *testing.T) {
+	browser := findBrowser(t)
+	n := StartNetwork(t, 1)
+	n.AwaitCharter(HasEveryOperator)
+	paid := must.Get(n.Client.Submit(Patient(t), Payment()))
+	given := must.Get(n.Client.Submit(Patient(t), SignedBy(Alice, client.NodeLeg("give", Payee.Value(), format.Uint(5)))))
+	v, p := n.Nodes[0], openTab(t, browser, "about:blank")
+	for _, c := range []struct{ view, said, told, verdict string }{
+		{"transaction/" + paid.ID.String(), paid.ID.String(), given.ID.String(), "answered with another transaction"},
+		{fmt.Sprint("height/", paid.Height), fmt.Sprintf(`"height":%d`, paid.Height), `"height":1`, "answered with another height"},
+		{"transaction/" + given.ID.String(), `"application":""`, `"application":"ledger"`, "False: the proven application"},
+		{"transaction/" + given.ID.String(), "", "", "the outcome, the parties and the calls"},
+		{"transaction/" + paid.ID.String(), `"sender"`, `"nobody"`, "the outcome. The rest is this node’s word"},
+	} {
+		p.do(chromedp.Navigate(retell(t, v, c.said, c.told) + "/#/" + c.view))
+		p.see("#detail", c.verdict)
 	}
 }

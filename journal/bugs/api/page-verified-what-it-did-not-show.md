@@ -9,3 +9,6 @@ A node changed a reply's `fields`, and the page showed 666.00 USD above "Verifie
 **Fix.** It compares the bytes and the amounts, and draws the fields again from the proven bytes and the charter's schema. Without such a schema they have no names. Memos are drawn from the proof too.
 
 **Test.** `TestThePageDrawsWhatItCallsVerifiedFromTheProof`.
+
+**A second find** (quay-8, by a model-run test at 720fe602). The page verified whichever transaction or height the node answered with, and let a node leg pass for an application's. It now compares both with what was looked up, and says what is only the node's word if there is no sender.
+Test: `TestThePageVerifiesOnlyWhatWasLookedUp`.

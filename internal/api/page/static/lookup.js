@@ -56,6 +56,7 @@ function outcome(t) {
 
 async function height(subject, query) {
   const m = await get(`heights/${encodeURIComponent(subject)}`);
+  if (m.height !== Number(subject)) throw new Error('The node has answered with another height.');
   const chosen = query.get('application') ?? '';
   const part = (name, label, singles, legs, root) => html(`tr.${name === chosen ? 'chosen' : ''}`,
     html('td', html('a', {href: `#/height/${m.height}?application=${name}`}, label)),
@@ -108,6 +109,7 @@ const withoutReceipt = {
 
 async function transaction(id) {
   const t = await get(`transactions/${encodeURIComponent(id)}`);
+  if (t.id !== id.trim().toLowerCase()) throw new Error('The node has answered with another transaction.');
   const heading = html('div.heading', html('h1', t.legs?.length > 1 ? 'Bundle' : 'Transaction'), outcome(t));
   if (withoutReceipt[t.state]) {
     return card(heading, facts({ID: html('code', t.id)}), html('p', withoutReceipt[t.state](t)),

@@ -64,7 +64,7 @@ export const verifyTransaction = (t, network, showCharge, showProven) => verdict
   if (typeof receipt === 'string') throw new Error(`the node has no receipt, and calls the transaction ${receipt}.`);
   const {status, leg = 0, code, reason} = receipt.outcome;
   expectSame({outcome: [t.state, status], height: [t.height, receipt.height], leg: [t.leg ?? 0, leg], code: [t.code, code], reason: [t.reason, reason]});
-  if (!t.sender || status === 'refused' || status === 'expired') return 'the outcome';
+  if (!t.sender || status === 'refused' || status === 'expired') return 'the outcome. The rest is this node’s word';
 
   const {entries: [entry]} = await client.history({account: sdk.Address.parse(t.sender)}, {cursor: sdk.cursorOf(receipt), limit: 1, ...limits});
   if (entry?.receipt.id !== t.id) throw new Error('the transaction is not in the history of that sender.');
@@ -76,7 +76,7 @@ export const verifyTransaction = (t, network, showCharge, showProven) => verdict
   const calls = legs.map(leg => kit && sdk.showLeg(leg).replace(/"(?:[^"\\]|\\.)*"|%(\d+)\.(\d+)/g, fed));
   legs.forEach((proven, i) => expectSame({
     party: [t.legs[i].party ?? t.sender, (proven.party?.account ?? sender).hex],
-    application: proven.application ? [t.legs[i].application, proven.application] : [],
+    application: [t.legs[i].application, proven.application],
     call: kit ? sameCall(sdk, t.legs[i].call, calls[i]) : [],
   }));
   showProven({
