@@ -55,7 +55,7 @@ func (c *cli) queryCommand() *cobra.Command {
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: c.completeLegs,
 	}, func(ctx context.Context, s *session, args []string) (view, error) {
-		words, err := s.readWords(ctx, args)
+		words, err := s.readWords(ctx, args, options.Height != 0)
 		if err != nil {
 			return nil, err
 		}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
@@ -31,16 +32,17 @@ const diagnoseAfter = 2 * time.Second
 // A session is a client of the network that a home's genesis describes.
 type session struct {
 	*client.Client
-	home     config.Home
-	genesis  *genesis.Genesis
-	accounts accounts
-	prober   prober
-	seen     seenDir
-	schemas  sync.Map        // by application: a function that fetches its schema once
-	lasting  context.Context // ends with the command, and not with its --timeout
-	floor    format.Height   // what was seen when the session began
-	noting   sync.Mutex
-	noted    format.Height // the last that the session has saved in seen
+	home      config.Home
+	genesis   *genesis.Genesis
+	accounts  accounts
+	prober    prober
+	seen      seenDir
+	schemas   sync.Map        // by application: a function that fetches its schema once
+	lasting   context.Context // ends with the command, and not with its --timeout
+	floor     format.Height   // what was seen when the session began
+	searching rate.Sometimes  // for an application that a leg names, and no known charter
+	noting    sync.Mutex
+	noted     format.Height // the last that the session has saved in seen
 
 	// The question and its diagnosis, which run at once, share these.
 	wanted     atomic.Uint64 // the height that a read names, or zero
@@ -156,7 +158,7 @@ func clientConfig(home config.Home, g *genesis.Genesis) client.Config {
 }
 
 func openSession(home config.Home, flags dialFlags) (*session, error) {
-	s := &session{home: home}
+	s := &session{home: home, searching: rate.Sometimes{Interval: 10 * time.Second}}
 	var err error
 	if s.genesis, err = loadGenesis(home); err != nil {
 		return nil, err
@@ -358,9 +360,12 @@ func (s *session) Network() *genesis.Genesis {
 }
 
 // readWords is [wordsFor], once it is known what kind of application the arguments begin with.
-func (s *session) readWords(ctx context.Context, args []string) ([]string, error) {
+func (s *session) readWords(ctx context.Context, args []string, ofThePast bool) ([]string, error) {
 	if names, _ := cutActors(words(args)); len(names) > 1 && format.ValidName(names[0]) {
 		if err := s.checkApplication(ctx, names[0]); err != nil {
+			return nil, err
+		}
+		if err := s.learnSpelling(ctx, names[0], ofThePast); err != nil {
 			return nil, err
 		}
 	}

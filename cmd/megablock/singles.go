@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 )
@@ -28,11 +29,27 @@ func (s *session) spelling(ctx context.Context, args []string) *genesis.Genesis 
 		return s.Network()
 	}
 	return withCalls(s.Network(), leg[0], func() bool {
-		return slices.ContainsFunc(s.Charters(), func(c *genesis.Charter) bool {
-			part := c.Part(leg[0])
-			return part >= 0 && c.Applications[part].Schema != format.Hash{}
-		}) || len(leg) > 2 && len(args) != 2 && s.hasSchema(ctx, leg[0])
+		return s.chartersHaveSchema(leg[0]) || len(leg) > 2 && len(args) != 2 && s.hasSchema(ctx, leg[0])
 	})
+}
+
+func (s *session) chartersHaveSchema(application string) bool {
+	return slices.ContainsFunc(s.Charters(), func(c *genesis.Charter) bool {
+		part := c.Part(application)
+		return part >= 0 && c.Applications[part].Schema != format.Hash{}
+	})
+}
+
+// learnSpelling fetches the charters that [session.spelling] goes by. A read of the past must not need the chain to go on.
+func (s *session) learnSpelling(ctx context.Context, application string, ofThePast bool) (err error) {
+	switch {
+	case !isABCI(s.Network(), application) || s.chartersHaveSchema(application):
+	case ofThePast:
+		s.SeekLinks(ctx, client.ReadOptions{})
+	default:
+		_, err = s.Terms(ctx, client.ReadOptions{})
+	}
+	return err
 }
 
 func (s *session) hasSchema(ctx context.Context, application string) bool {

@@ -9,3 +9,5 @@
 **Fix.** `tx`, `query` and `conform` write calls for an application that has a schema. A leg in one word or argument is ambiguous, and stays raw bytes unless a charter has that schema. `conform` takes a new copy over the heights below its rules, and counts from there.
 
 **Tests.** `TestTheCommandCallsASinglesOnlyApplicationThatHasASchema`, `TestConformPassesAProgramWhoseRulesBeginLate`, `TestConformPassesASinglesOnlyProgramOnTheKitWhoseRulesBeginLate`.
+
+**A second find** (quay-7, by a model-run test at 720fe602). The command looked only at the charters that its home had saved. So `query ledger supply` proved another key absent, and `tx` signed raw text. It now proves the newest charter first, which costs a call for each command to an ABCI application. `block` and `history` also look for an application that they do not know before they show its legs.
