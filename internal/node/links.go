@@ -197,6 +197,10 @@ func (s *settings) sourcesAs(key ed25519.PrivateKey, addresses []string) []links
 	if err != nil {
 		return nil
 	}
+	// Without it no validator may know a follower. If it is unreadable, the start says why.
+	if p, _ := s.readPass(); p != nil && key.Equal(s.nodeKey) && caller.SetCredential(p.Bytes) != nil {
+		return nil
+	}
 	return callersOf(caller, addresses)
 }
 

@@ -29,9 +29,9 @@ const (
 )
 
 // readPass returns the pass in a follower's home, or nil if there is none.
-func (n *node) readPass() (*pass.Pass, error) {
-	text, err := usertext.ReadFile(n.home.PassFile())
-	if errors.Is(err, fs.ErrNotExist) || n.isValidator() {
+func (s *settings) readPass() (*pass.Pass, error) {
+	text, err := usertext.ReadFile(s.home.PassFile())
+	if errors.Is(err, fs.ErrNotExist) || s.isValidator() {
 		return nil, nil //nolint:nilnil // Most nodes have none.
 	}
 	var p *pass.Pass
@@ -39,13 +39,13 @@ func (n *node) readPass() (*pass.Pass, error) {
 		text, err = hex.AppendDecode(nil, bytes.Join(bytes.Fields(text), nil))
 	}
 	if err == nil {
-		p, err = pass.Parse(n.genesis.Hash(), text)
+		p, err = pass.Parse(s.genesis.Hash(), text)
 	}
-	if err == nil && p.Follower != format.AddressOf(n.nodeKey) {
+	if err == nil && p.Follower != format.AddressOf(s.nodeKey) {
 		err = errors.New("it is another follower's")
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w; get another with 'megablock pass'", n.home.PassFile(), err)
+		return nil, fmt.Errorf("%s: %w; get another with 'megablock pass'", s.home.PassFile(), err)
 	}
 	return p, nil
 }
