@@ -25,6 +25,7 @@ The format should change once. So it stayed behind a build tag until it was comp
 | A precommit's time carries a fence. This rule and the next change no result, and need every validator to follow them. | [K44](stints.md#the-fence) |
 | No header is refused for its time. | [A slow clock's halt](../bugs/consensus/slow-clocks-stopped-the-time.md) |
 | A change of council clears the votes. | [tally-2](../bugs/execution/votes-outlasted-their-operators.md) |
+| An operator yields to the council within a height. | [spanner-9](../bugs/execution/operator-overrode-the-council.md) |
 | Those who govern get rows beyond the limit. | [tally-3](../bugs/execution/full-table-shut-out-operators.md) |
 
 ## Choices
@@ -33,7 +34,7 @@ These were argued, and not measured.
 
 **A new network's format is in its genesis.** `adopt` must go on writing 2 for any other, or every old chain's first charter would change. A vote in `adopt` would have kept the genesis's encoding, but the operators had to go there anyway. An earlier release now refuses such a genesis at once, and does not dissent later.
 
-**The call that changes the format has two readings,** since [earlier releases have certified its rejection](../bugs/execution/early-vote-spoilt-the-history.md). `set format 4` will need the same.
+**The call that changes the format has two readings,** since [earlier releases have certified its rejection](../bugs/execution/early-vote-spoilt-the-history.md). `set format 4` will need the same: today's rejection of it is among the pinned roots.
 
 **Marks are a sibling in the receipt's path,** as outputs are. A flag in the status byte would have broken every reader of receipts at each account's first reference. Only readers of a part's whole results must change.
 A single's row is bought at ordering, and its result may come heights later. So the charge is kept in the placement and the leftover, and pinned by the head.

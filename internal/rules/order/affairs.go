@@ -115,6 +115,7 @@ type sitting struct {
 	governor    *format.Address // for whose sake that leg is free, if it has a ration of its own
 
 	draft     *genesis.Charter              // what this height will announce, or nil
+	ruled     []string                      // the validators that the council has amended in that
 	changed   map[format.Address]format.Row // by the transactions that have applied
 	sender    format.Address                // of the one that is running
 	pending   []format.Row                  // by that one, oldest first

@@ -227,3 +227,15 @@ func TestAFullTableShutsOutNobodyWhoGoverns(t *testing.T) {
 	g.want(format.CodeTableFull, g.referring(5, 1, legA))
 	must.Get(order.Restore(g.genesis, g.last, &g.chain))
 }
+
+func TestAnOperatorCannotOverrideTheCouncilAtOneHeight(t *testing.T) {
+	format3Mends(t, "an operator can replace the keys that the council has just given", func() *governed { return named(t, 1) }, func(g *governed) bool {
+		g.time = order.RotationPause.Milliseconds()
+		own := func(legs ...format.Leg) *format.Tx { return g.sign(operatorKey(0), legs...) }
+		codes := g.order(own(g.rotation("v0", 5, 6), leg("move", "v0", "host:1", "")), g.vote(0, g.rotation("v0", 1, 2)), own(g.rotation("v0", 3, 4)))
+		if codes[0] != "" || codes[1] != "" {
+			t.Errorf("the codes are %q", codes)
+		}
+		return g.book.Newest().Roster[0].NodeKey != account(2)
+	})
+}

@@ -150,12 +150,13 @@ func TestAPricedChainOfFormat3KeepsItsRoots(t *testing.T) {
 	for range order.MaxVoterLegs + 1 {
 		cut = append(cut, g.sign(keyOf(61), leg("give", account(1), 0)))
 	}
+	g.order(g.vote(0, leg("set", "format", 4))) // A later release must still replay its rejection: see [order.Release].
 	g.order(append(cut, g.sign(keyOf(1), leg("accept")))...)
 	g.skip(genesis.Notice)
 	for i := range order.MaxGrantedRanges/format.MaxRanges + 2 {
 		g.order(g.sign(keyOf(1), leg("grant", format.Address{1, byte(i), byte(i >> 8)}, 0, 0, format.MaxRanges)))
 	}
-	if sum.String() != "d6270c5e555bf7e641564f2d8eff41e5c85383f4057df8d437387bec3ec405f6" {
+	if sum.String() != "64ec2ba073b52101d78478e28088d7e8cc342c90e57e15f4271597071fb91a1d" {
 		t.Errorf("the roots sum to %s", sum)
 	}
 }

@@ -26,6 +26,11 @@ func (t *sitting) amendRoster(name string, change func(v *genesis.Validator, o *
 	if slot < 0 || c.Roster[slot].IsVacant() {
 		return reject(format.CodeBadCall, "the network has no such validator")
 	}
+	if t.asCouncil {
+		t.ruled = append(slices.Clip(t.ruled), name)
+	} else if t.hasFormat3() && slices.Contains(t.ruled, name) { // Its operator may be the thief that the council is shutting out.
+		return new(refusal("the council has amended this validator at this height"))
+	}
 	if f := change(&c.Roster[slot], &c.Operators[slot]); f != nil {
 		return f
 	}
