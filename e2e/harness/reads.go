@@ -61,7 +61,7 @@ func (v *Node) NeverBelow(height format.Height) {
 func (n *Network) ClientHome() string {
 	home := config.Home(n.T.TempDir())
 	Check(n.T, n.Genesis.Save(home.GenesisFile()))
-	Check(n.T, os.Link(n.Nodes[0].Home.Path("accounts.bin"), home.Path("accounts.bin")))
+	Check(n.T, os.WriteFile(home.Path("accounts.bin"), []byte(ReadFile(n.T, n.Nodes[0].Home.Path("accounts.bin"))), 0o600))
 	return string(home)
 }
 
