@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/testnet"
 )
 
@@ -22,8 +23,8 @@ func canHaveAPast(nodes []*Node) bool {
 		return false
 	}
 	return !slices.ContainsFunc(nodes[0].Nodes, func(v *Node) bool {
-		c := v.Config()
-		usual := v.Program == "" && c.HaltHeight == 0 && c.Signer.Listen == "" && c.API.TLSKey == "" && len(c.API.Members) == 0
+		c, err := config.Load(v.Home.ConfigFile())
+		usual := err == nil && v.Program == "" && c.HaltHeight == 0 && c.Signer.Listen == "" && c.API.TLSKey == "" && len(c.API.Members) == 0
 		return v.Process != nil || v.Power > 0 && (!usual || !slices.Contains(nodes, v))
 	})
 }
