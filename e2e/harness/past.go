@@ -38,7 +38,9 @@ func (n *Network) startWithAPast() {
 		calls = slices.Concat(undoApplications(g), undoPrices(g), n.undoValidators(g))
 	})
 	launch(validators...)
-	if !Within(time.Minute, func() bool { return !slices.ContainsFunc(validators, func(v *Node) bool { return !v.Status().GetReady() }) }) {
+	if !Within(time.Minute, func() bool {
+		return !slices.ContainsFunc(validators, func(v *Node) bool { return !v.Status().GetReady() })
+	}) {
 		n.T.Skip("its network cannot be amended, since it does not become ready")
 	}
 	for _, v := range validators {
