@@ -10,7 +10,16 @@ import (
 )
 
 func TestAValidatorThatAnAbsentArchiveHasFilledGoesOnOnceThatReturns(t *testing.T) {
+	returnToAFullValidator(t, false)
+}
+
+func TestAnArchiveThatHasMissedAChangeOfKeysReturnsToAFullValidator(t *testing.T) {
+	returnToAFullValidator(t, true)
+}
+
+func returnToAFullValidator(t *testing.T, amended bool) {
 	n := NewNetworkOf(t, BuiltIn("ledger"), 1, 0)
+	n.Amended = amended
 	v, archive := fillAwaitingAnArchive(n), n.Nodes[1]
 	archive.Configure(func(c *config.Config) { c.History.Archive = true })
 	Start(archive, v)

@@ -37,6 +37,9 @@ var (
 
 // A Network is a test's nodes, none of which may end unless the test ends it.
 type Network struct {
+	// Amended has it reach its layout by an amendment at its first start, as -amended does for all.
+	Amended bool
+
 	T       *testing.T
 	Genesis *genesis.Genesis
 	Nodes   []*Node
@@ -218,7 +221,7 @@ func AwaitPID(t *testing.T, file string) (pid int) {
 }
 
 func Start(nodes ...*Node) {
-	if *withPast && canHaveAPast(nodes) {
+	if canHaveAPast(nodes) && (*withPast || nodes[0].Amended) {
 		nodes[0].startWithAPast()
 		nodes = slices.DeleteFunc(slices.Clone(nodes), func(v *Node) bool { return v.Power > 0 })
 	}

@@ -10,6 +10,8 @@
 
 **Cost.** Such a start fails after a minute, and not at once. The node then has half of the reserve in which to hear the archive's claim and prune. If that fills too, it takes a change of the retention, as before.
 
+**After a change of keys** the archive never connected, as the same test showed on an amended network. It refused the new key, and the waiting node served no links. It now does: `TestAnArchiveThatHasMissedAChangeOfKeysReturnsToAFullValidator`.
+
 **Open.** A height that the archive lacks and no validator can read stops pruning there. To prune above it takes a hole, and holes are cut only over heights that are empty for an absent application. That was not tried.
 
 **Tests.** `TestAValidatorThatAnAbsentArchiveHasFilledGoesOnOnceThatReturns` and `TestAFullArchiveStartsOnceItMayPrune`. `TestOneHeightThatAnArchiveLacksHoldsNoOthers` is expected to fail.
