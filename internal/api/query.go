@@ -206,7 +206,7 @@ func (s *Server) query(ctx context.Context, part format.Part, question protocol.
 // committed if none does. Only the application knows which heights it has skipped, or cannot read for this question,
 // so this asks it: at one height after another, and in a long gap by halving the range, which may pass over
 // some that answer. One that takes only singles is not replayed by checkpoints, and often has no past, so it is halved at once.
-// Refusals are quick, so a height at which it takes too long will do.
+// If it runs out of time, it names the lowest height that has answered, or else the newest.
 func (s *Server) answering(ctx context.Context, part format.Part, question protocol.QueryRequest, least format.Height) format.Height {
 	newest, _ := s.executor.QueryHeight(ctx, part, 0) // The next query meets any fault.
 	question.Prove, question.Keys = false, question.Keys[:min(len(question.Keys), 1)]
@@ -228,7 +228,7 @@ func (s *Server) answering(ctx context.Context, part format.Part, question proto
 		case err == nil || errors.Is(err, protocol.ErrBadQuery):
 			known = question.Height
 		default:
-			return question.Height
+			return max(min(known, newest), question.Height)
 		}
 	}
 	return least

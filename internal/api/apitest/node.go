@@ -56,6 +56,7 @@ type Node struct {
 
 // Health is what is wrong with a node's core. The zero value is sound.
 type Health struct {
+	LateAt      format.Height // a query at this height runs out of time
 	Unready     error         // what the executor says of every submission
 	Lane        error         // what the lane says of every submission
 	Application error         // what the applications say of every query
@@ -280,6 +281,9 @@ func (x executor) Query(ctx context.Context, _ format.Part, request protocol.Que
 	}
 	if request.Time != timeOf(request.Height) {
 		x.Mistimed.Add(1)
+	}
+	if at := x.health.Load().LateAt; at != 0 && request.Height == at {
+		return protocol.QueryResponse{}, context.DeadlineExceeded
 	}
 	if oldest := x.health.Load().Kept; request.Height < oldest {
 		return protocol.QueryResponse{}, &execute.NotKeptError{Oldest: oldest}
