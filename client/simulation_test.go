@@ -617,41 +617,23 @@ func (m *model) read(length time.Duration) *stretch {
 	return s
 }
 
-// About one read in 500 draws three late nodes in a row, and takes over 700 ms. One client's first second
-// has only 500 reads, too few to tell that from one in 100, so its p99 is taken over several clients.
 func TestReadsGoToANodeThatCanAnswer(t *testing.T) {
-	const clients = 3
 	for name, c := range map[string]conduct{"paused": paused, "late": hiding, "refusing": overloaded} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var atFirst []time.Duration
-			for range clients {
-				synctest.Test(t, func(t *testing.T) { atFirst = append(atFirst, readWhileAThirdIs(t, c)...) })
-			}
-			slices.Sort(atFirst)
-			p99 := atFirst[len(atFirst)*99/100]
-			if t.Logf("at first: p99 %v", p99); p99 > 600*time.Millisecond {
-				t.Error("at first: want a p99 within 600ms")
-			}
+			synctest.Test(t, func(t *testing.T) {
+				m := newModel(t, 100)
+				m.read(2 * time.Second)
+				m.set(c, aThird)
+				m.expect("at first", m.read(time.Second), 600*time.Millisecond, 1.5)
+				later := m.read(5 * time.Second)
+				m.expect("later", later, 150*time.Millisecond, 1.06)
+				if sent := later.toPaused.Load(); sent > 0 {
+					t.Errorf("the paused were sent %d", sent)
+				}
+			})
 		})
 	}
-}
-
-// readWhileAThirdIs returns the latencies of the first second, and checks all else.
-func readWhileAThirdIs(t *testing.T, c conduct) []time.Duration {
-	m := newModel(t, 100)
-	m.read(2 * time.Second)
-	m.set(c, aThird)
-	first := m.read(time.Second)
-	if attempts := int(first.attempts.Load()); len(first.latencies) != first.sent || attempts > first.sent*3/2 {
-		t.Fatalf("at first: %d of %d reads were answered, in %d attempts", len(first.latencies), first.sent, attempts)
-	}
-	later := m.read(5 * time.Second)
-	m.expect("later", later, 150*time.Millisecond, 1.06)
-	if sent := later.toPaused.Load(); sent > 0 {
-		t.Errorf("the paused were sent %d", sent)
-	}
-	return first.latencies
 }
 
 // burst makes many reads at once. It returns how many were answered, and how many calls were taken for silence.

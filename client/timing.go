@@ -42,5 +42,8 @@ func pauseAfter(tries int) time.Duration { return doubled(2*grain, tries) }
 // since in a stall there are hundreds of thousands of submissions to look at.
 func reviewAfter(age time.Duration) time.Duration { return min(max(age/8, 2*grain), defaultAfter) }
 
-// readPatience returns how long a read's attempt goes unhedged.
-func readPatience(trip time.Duration, tries int) time.Duration { return doubled(slack, tries) + 2*trip }
+// readPatience returns how long a read's attempt goes unhedged. It doubles only from the third on, since with
+// a third of the nodes late, one read in 500 draws three of them in a row.
+func readPatience(trip time.Duration, tries int) time.Duration {
+	return doubled(slack, tries-1) + 2*trip
+}
