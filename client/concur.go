@@ -7,11 +7,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/usertext"
 )
 
 // A hearsay is one node's answer without proof.
@@ -31,22 +33,48 @@ type gist struct {
 func concur[T any](ctx context.Context, c *Client, o ReadOptions, read func(ReadOptions) call[hearsay[T]]) (T, Agreement, error) {
 	for tries := 1; ; tries++ {
 		p := poll[T]{ReadOptions: o, router: c.router, owed: c.isOwedAThird(), refusals: objections{router: c.router}, sides: map[gist]*side[T]{}}
-		p.everyone = tries > 1
+		p.everyone, p.isArchive = tries > 1, c.isArchive
+		if ahead := lead(tries, c.verifier.book.Newest().BlockInterval.Duration); ahead > 0 {
+			p.MinHeight = max(o.MinHeight, c.Height()+ahead)
+		}
 		agreed, agreement, err := p.run(ctx, c, read)
-		if !errors.Is(err, errDiffer) || tries >= o.Route.Retry.or(c.retry).Tries || !wait.Sleep(ctx, pauseAfter(tries)) {
+		if !errors.Is(err, errDiffer) || tries >= o.Route.Retry.or(c.retry).Tries {
 			return agreed, agreement, err
 		}
 	}
 }
 
+// longestLead is more than a client's news of the newest height can be old.
+const longestLead = 2 * time.Second
+
+// lead returns how many heights ahead a poll asks. Nodes at different distances always show different heights, unless each waits for the same.
+func lead(tries int, interval time.Duration) format.Height {
+	if tries <= 2 {
+		return 0
+	}
+	return format.Height(max(min(doubled(4*slack, tries-2), longestLead)/interval, 1))
+}
+
+// isArchive reports whether the client's user has named an endpoint that no known charter has given a validator.
+func (c *Client) isArchive(endpoint int) bool {
+	named := c.seating.config.Endpoints
+	if len(named) == 0 || named[endpoint].Validator != "" {
+		return false
+	}
+	return !slices.ContainsFunc(append(c.Charters(), c.verifier.book.At(0)), func(charter *genesis.Charter) bool {
+		return slices.ContainsFunc(c.Roster(charter.Start), func(v genesis.Validator) bool { return usertext.SameURL(v.API, named[endpoint].URL) })
+	})
+}
+
 // A poll asks each endpoint at most once.
 type poll[T any] struct {
 	ReadOptions
-	router   *router
-	owed     bool // see [Client.isOwedAThird]
-	heard    testimony
-	refusals objections
-	sides    map[gist]*side[T]
+	router    *router
+	isArchive func(endpoint int) bool
+	owed      bool // see [Client.isOwedAThird]
+	heard     testimony
+	refusals  objections
+	sides     map[gist]*side[T]
 }
 
 // A side is the endpoints that have said the same.
@@ -117,7 +145,7 @@ func (p *poll[T]) verdict(err error) (nothing T, _ Agreement, _ error) {
 		return nothing, 0, err
 	case unopposed && pruned == nil && !p.owed:
 		return last.answer, OfEndpoints, nil
-	case unopposed && pruned != nil && p.Height != 0 && last.power == 0 && (err == nil || !p.owed): // Its user has named an archive for such heights.
+	case unopposed && pruned != nil && p.Height != 0 && slices.ContainsFunc(last.witnesses, p.isArchive) && (err == nil || !p.owed): // Its user has named an archive for such heights.
 		return last.answer, OfEndpoints, nil
 	case unopposed && pruned != nil && p.Height != 0:
 		return nothing, 0, fmt.Errorf("too few validators keep the height to confirm the answer, so ask only a node that you trust: %w", pruned)

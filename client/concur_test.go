@@ -120,6 +120,31 @@ func TestAPrunedHeightIsQueriedOnlyAtANodeThatItsUserHasNamed(t *testing.T) {
 	}
 }
 
+// A validator's endpoint stays after the council has removed it, and is no archive that the user has named.
+func TestARemovedValidatorDoesNotPassForAnArchive(t *testing.T) {
+	t.Parallel()
+	n := answering(t, apitest.Health{Kept: 3})
+	c := n.client()
+	c.Disempower(0)
+	past := patiently
+	past.Height = 2
+	if a, err := c.Query(t.Context(), named, past); !refusedWith(err, apiv1.ErrorCode_ERROR_CODE_PRUNED) {
+		t.Errorf("got %+v, %v", a, err)
+	}
+}
+
+func TestADryRunIsAgreedBetweenANearAndAFarNode(t *testing.T) {
+	t.Parallel()
+	n, _ := written(t)
+	n.corrupt(t, lie(func(*apiv1.DryRunRequest) { time.Sleep(3 * pace) }))
+	n.Produce(pace)
+	validators := client.EndpointsOf(n.Genesis.Roster())
+	c := n.clientOf(validators[1], validators[0])
+	if _, err := c.DryRun(t.Context(), bundle, patiently); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestOneNodeCannotForgeADryRun(t *testing.T) {
 	t.Parallel()
 	for name, forge := range map[string]func(*apiv1.DryRunResponse){

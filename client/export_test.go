@@ -12,3 +12,10 @@ func (c *Client) SkipOrientation() { c.oriented.Store(true) }
 func (c *Client) Avoided() int {
 	return len(c.links()) - len(c.router.reachable(time.Now(), func(int) bool { return true }))
 }
+
+// Disempower weighs an endpoint as it is once the council has removed its validator.
+func (c *Client) Disempower(endpoint int) {
+	slots := []int{0, 1, 2, 3}
+	slots[endpoint] = none
+	c.router.reweigh(c.genesis.Roster(), slots)
+}

@@ -140,7 +140,7 @@ type Answer struct {
 	Certificate *Certificate
 	Proof       []byte
 	// Agreement is who stands behind a Value that is not verified. It is [OfEndpoints] only if the endpoints hold
-	// at most two thirds of the power, or if the height that was asked for is kept only by endpoints that are no validators.
+	// at most two thirds of the power, or if the height that was asked for is kept only by a follower among [Config.Endpoints].
 	Agreement Agreement
 }
 

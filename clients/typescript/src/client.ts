@@ -10,7 +10,7 @@ import { callMs, Chain } from "./net/chain.js";
 import { type Fate, Fates } from "./net/fates.js";
 import { completePage, findNewest, type Page, type Paging, readPage } from "./net/histories.js";
 import type { Access, Endpoint, Node } from "./net/node.js";
-import { type Hearsay, poll } from "./net/poll.js";
+import { type Hearsay, leads, poll } from "./net/poll.js";
 import { type Limits, NotYet, Router } from "./net/router.js";
 import { Sender } from "./net/sender.js";
 import { after, sleep } from "./net/timers.js";
@@ -242,7 +242,7 @@ export class Client {
 
   /**
    * Runs a named query. Nothing can prove its answer, so over a third of the power must give it at one height.
-   * `confirmed` is false only if the endpoints hold at most two thirds, or if `height` is kept only by endpoints that are no validators.
+   * `confirmed` is false only if the endpoints hold at most two thirds, or if `height` is kept only by a follower among `endpoints`.
    */
   async query<T>({ application, call, decode }: Query<T>, options: ReadOptions = {}): Promise<{ unverified: T; height: number; confirmed: boolean }> {
     await this.#part(application, options);
@@ -253,13 +253,14 @@ export class Client {
       return { node, height: Number(reply.height), value: reply.value };
     };
     const first = await this.#at(options, ask);
-    let polls = 0;
-    // A busy ABCI application reads only its newest state. So after the first poll all are asked for that, until enough stand at one height.
-    const verdict = await this.#persist((signal) => {
-      const follows = polls++ === 0;
-      const attempt = this.#holding(follows ? { height: first.height } : options, ask);
-      return poll(this.#chain.router, Boolean(options.height), follows ? [first.node, first] : undefined, (node) => attempt(node, signal), signal);
-    }, left());
+    const pollAt = (heights: ReadOptions, signal: AbortSignal, known?: typeof first) => {
+      const attempt = this.#holding(heights, ask);
+      return poll(this.#chain.router, Boolean(options.height), known && [known.node, known], (node) => attempt(node, signal), signal);
+    };
+    // A busy ABCI application reads only its newest state. So all are then asked for that, and at last to wait for one that is to come.
+    const verdict = await this.#persist((signal) => leads(options.height ? Infinity : this.#chain.intervalMs).reduce(
+      (polled, lead) => polled.catch(() => pollAt({ ...options, minHeight: Math.max(options.minHeight ?? 0, this.height + lead) }, signal)),
+      pollAt({ height: first.height }, signal, first)), left());
     if (verdict instanceof Refused) throw verdict;
     return { unverified: decode(verdict.value), height: verdict.height, confirmed: verdict.confirmed };
   }

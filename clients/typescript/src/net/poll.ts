@@ -15,6 +15,12 @@ export interface Verdict extends Hearsay {
   confirmed: boolean;
 }
 
+/** A node waits this long for a height. */
+const heightWaitMs = 1000;
+
+/** How many heights ahead each further poll asks. Nodes at different distances always show different heights, unless each waits for the same. */
+export const leads = (intervalMs: number): number[] => [0, 1, 2, 4, 8, 16, 32].filter((lead) => lead === 0 || lead * intervalMs <= heightWaitMs);
+
 /** What nodes have said to one question. */
 class Tally {
   readonly #sides: { said: Hearsay; nodes: Node[] }[] = [];
@@ -41,7 +47,7 @@ class Tally {
     if (!side || rival || refusals.some((refusal) => refusal.code !== "PRUNED")) return;
     if (refusals.length === 0) return router.isOwedAThird ? undefined : { ...side.said, confirmed: false };
     if (!this.exact || (router.isOwedAThird && !router.includesHonest(this.heard))) return;
-    if (!router.validatorsOf(side.nodes).some((v) => v.power > 0n)) return { ...side.said, confirmed: false };
+    if (side.nodes.some((node) => router.isArchive(node))) return { ...side.said, confirmed: false };
     const { detail } = refusals[0];
     return new Refused({ ...detail, message: `too few validators keep the height to confirm the answer, so ask only a node that you trust: ${detail.message}` });
   }

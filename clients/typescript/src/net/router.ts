@@ -95,6 +95,11 @@ export class Router {
     return 3n * powerOf(this.validatorsOf(nodes)) > 2n * powerOf(this.verifier.charterAt(this.verifier.height).validators);
   }
 
+  /** Whether the client's user has named a node that no known charter has given a validator. */
+  isArchive({ endpoint: { url, validator } }: Node): boolean {
+    return Boolean(this.endpoints) && !validator && !this.verifier.charters.some((charter) => charter.validators.some((v) => v.api === url));
+  }
+
   /** Whether a refusal is a node's last word on a request. */
   blamesRequest({ detail: { code } }: Refused): boolean {
     return verdicts.has(code) || code === ErrorCode.PRUNED;
