@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
@@ -156,12 +158,27 @@ func (l *life) openEngineWithLinks(fs disk, logger *slog.Logger) (*engine.Engine
 			return e, err
 		}
 		l.count("starts that need links first")
-		for _, source := range l.linkSources() {
-			if _, err := l.links.Fetch(l.ctx, source); err != nil {
-				return nil, err
-			}
+		if err := l.seekLinks(); err != nil {
+			return nil, err
 		}
 	}
+}
+
+// seekLinks asks all sources at once, as a node does, and ends with the first that has shown its certificate.
+func (l *life) seekLinks() error {
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	var asking errgroup.Group
+	for _, source := range l.linkSources() {
+		asking.Go(func() error {
+			c, err := l.links.Fetch(ctx, source)
+			if c != nil || err != nil {
+				cancel()
+			}
+			return err
+		})
+	}
+	return asking.Wait()
 }
 
 // serialAffairs is the part of a [serial] that those legs change.

@@ -40,6 +40,11 @@ func (n *node) isSpared() bool {
 	return n.isQuorum(n.auditor.decided+1, func(other *node) bool { return other != n && other.adversary == nil && !other.fragile })
 }
 
+// isOut reports whether a validator is faulty, or has its keys for the open height only on a machine that hears no more.
+func (n *node) isOut() bool {
+	return !n.honest() || n.old != nil && n.rosterAt(n.auditor.decided + 1)[n.peer].NodeKey == n.old.presented
+}
+
 // reachesOld reports whether a life's calls go to a validator's old machine: in a storm, or if it knows no other.
 func (l *life) reachesOld(to *node) bool {
 	links := l.network.links

@@ -29,7 +29,7 @@ func (w *world) attendReboots() {
 			case time.Since(since) >= operatorDelay:
 				w.count("operators' recoveries after a reboot")
 				n.forgetful, n.forgotten = true, max(n.forgotten, n.lastSigned)
-				w.recover(n, w.faulty())
+				w.recover(n, slices.DeleteFunc(slices.Clone(w.nodes), func(other *node) bool { return !other.isOut() }))
 			}
 		}
 	}
@@ -39,7 +39,7 @@ func (w *world) attendReboots() {
 func (n *node) awaitsTheFaulty() bool {
 	awaited := n.life.engine.Status().Awaited
 	return n.couldHideAQuorum(n.world.power(func(other *node) bool {
-		return other.power > 0 && !other.honest() && slices.Contains(awaited, n.genesis.Validators[other.peer].Name)
+		return other.power > 0 && other.isOut() && slices.Contains(awaited, n.rosterAt(forever)[other.peer].Name)
 	}))
 }
 
