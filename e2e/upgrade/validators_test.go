@@ -179,6 +179,21 @@ func TestAValidatorThatMissesTheLastHeightOfItsKeysSaysSo(t *testing.T) {
 	c.awaitSignature(v)
 }
 
+func TestAValidatorThatIsAddedAgainWithItsKeysVotes(t *testing.T) {
+	c := startCouncil(t, 5, 5, 1)
+	v := c.Nodes[2]
+	c.operators = c.operators[:2]
+	c.awaitStart(c.pass(client.NodeLeg("remove", format.Text(v.Name))))
+	StopCleanly(v)
+	v.Name = "again"
+	c.awaitStart(c.pass(seat(c.Genesis, "add", v.Name, v.Key(v.Home.ConsensusKeyFile()), v.Key(v.Home.NodeKeyFile()),
+		public(v.Key(v.Home.OperatorKeyFile())), format.Text(v.Mesh), format.Text("http://"+v.API))))
+	Start(v)
+	Await(t, "its new name", func() bool { return v.Status().GetValidator() == v.Name })
+	c.awaitStart(c.pass(power(v, 5)))
+	c.awaitSignature(v)
+}
+
 func TestEveryValidatorIsReplacedUnderLoad(t *testing.T) {
 	c := startCouncil(t, 1, 1, 1)
 	founders, stop := slices.Clone(c.Nodes), c.KeepPaying()

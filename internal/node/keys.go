@@ -31,7 +31,9 @@ func (n *node) followKeys(ctx context.Context) (err error) {
 	var taken ed25519.PrivateKey // the next node key, once the engine and the mesh have it
 	for told, tick := false, time.Tick(genesis.MinBlockInterval); ; {
 		changed, own := n.book.Changed(), format.AddressOf(n.keyInForce())
-		switch {
+		switch newest, _ := n.book.Holder(own); {
+		case newest != slot && n.book.Now()[slot].NodeKey != own:
+			return errNewSlot
 		case !n.book.IsRetired(own) && !n.isDropped(slot):
 			if taken == nil && n.book.Coming()[slot].NodeKey != own {
 				if taken, err = n.takeUpKeys(slot); err != nil {

@@ -18,11 +18,14 @@ import (
 // has admitted is settled, and the others know that it passes its turn.
 const drainHeights = 4
 
-var errNewKeys = errors.New("the charter has replaced this validator's keys by those that were waiting")
+var (
+	errNewKeys = errors.New("the charter has replaced this validator's keys by those that were waiting")
+	errNewSlot = errors.New("the charter has added this validator's keys under another name")
+)
 
 // reopens reports whether a run has ended only because the node must be put together anew.
 func reopens(err error) bool {
-	return errors.Is(err, errNewKeys) || errors.Is(err, errNewConfig) || errors.Is(err, genesis.ErrNoRoom)
+	return errors.Is(err, errNewKeys) || errors.Is(err, errNewSlot) || errors.Is(err, errNewConfig) || errors.Is(err, genesis.ErrNoRoom)
 }
 
 // inForce is what a node runs with: its files as of its start, and what it has since taken from them. A reopening
