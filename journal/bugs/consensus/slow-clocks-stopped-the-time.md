@@ -36,7 +36,9 @@ Clocks that are fast on over a third of the power have every door hold back the 
 
 Every clock reads the same in both, so any program gives the chain the same time. If S is an hour or more, only half of the power is fast in the second world, and the time must not move. Then it is an hour late in the first.
 A smaller S needs only a longer halt in the second world. To order nothing instead would let half of the clocks stop the chain. Of the three, only a late time mends itself, once a quorum shows the right one.
-Until then an expired payment can apply if a faulty validator admits it, or one with a slow clock that has yet to hear the others vote.
+
+**Still open.** Until then an expired payment can apply if a faulty validator admits it, or one with a slow clock that has yet to hear the others vote. That is no limit, and `TestAnExpiredFileIsNotOrderedWhileTheChainsTimeIsLate` is expected to fail.
+Voters could refuse a cut with such a file, as the doors do, and proposers end that lane's run before it. But a lane is a chain, so one file that ends while it waits would hold all behind it for as long as the time is late. That was not built.
 
 **Tests.** `TestClocksBehindTheChainsTimeDoNotStopIt` fails with neither fix. `TestASlowClockDoesNotHelpFastOnesToMoveTheTime`, `TestFastClocksBesideASlowOneDoNotHaltTheChain`, `TestANeededClockThatHasMissedAHaltRefusesNoHeader` and `TestSlowClocksOnHalfOfThePowerDoNotStopTheTimeBesideAnOutage` fail with the first.
 `TestAValidatorWithASlowClockKnowsWhatTimeHasPassed` and `TestADoorWithASlowClockHoldsBackAnExpiredFile` test the door.
