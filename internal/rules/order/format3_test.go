@@ -239,3 +239,21 @@ func TestAnOperatorCannotOverrideTheCouncilAtOneHeight(t *testing.T) {
 		return g.book.Newest().Roster[0].NodeKey != account(2)
 	})
 }
+
+func TestAClosedTableShutsOutNoNominee(t *testing.T) {
+	g := newGoverned(t, 1)
+	g.genesis.Format, g.genesis.Window = genesis.Format3, 64
+	g.chain = chain{State: order.New(g.genesis), book: genesis.NewBook(g.genesis)}
+	g.want("", g.adoption(0))
+	g.skip(genesis.FirstNotice - 1)
+	for i := range 300 {
+		var grants []format.Leg
+		for j := range format.MaxLegs - 1 {
+			grants = append(grants, leg("grant", format.Address{1, byte(i), byte(i >> 8), byte(j)}, 0, 0, format.DefaultRanges))
+		}
+		g.pass(grants...)
+	}
+	g.enact(leg("set", "max_rows", 0))
+	g.want(format.CodeTableFull, g.vote(0, leg("grant", account(2), 0, 0, format.DefaultRanges)))
+	g.want("", g.vote(0, leg("set", "council", account(1))))
+}

@@ -51,14 +51,14 @@ func (t *sitting) seatOperators(c *genesis.Charter) {
 	}
 }
 
-// provideWith is [sitting.provide] with so many rows beyond the charter's limit.
+// provideWith is [sitting.provide] with so many rows beyond the first charter's limit. The council may have lowered that below the table's size.
 func (t *sitting) provideWith(spare uint64, account format.Address) (format.Row, fault) {
 	row, ok := t.row(account)
 	if ok {
 		return row, nil
 	}
 	slot := t.table.count + t.opened
-	if limit := t.charter(t.height).MaxRows; uint64(slot) >= limit+spare {
+	if limit := t.charter(t.height).MaxRows; uint64(slot) >= limit && (spare == 0 || uint64(slot) >= t.genesis.MaxRows()+spare) {
 		return row, reject(format.CodeTableFull, "the charter allows %d rows", limit)
 	}
 	row = format.Row{Slot: slot, Account: account, Lock: account, AsOf: t.height, MaxRanges: format.DefaultRanges}
