@@ -106,3 +106,35 @@ func FuzzAdmission(f *testing.F) {
 		})
 	})
 }
+
+// Without them, a bundle runs at the height that orders it.
+func TestHostileBundlesMakeNoOtherWait(t *testing.T) {
+	t.Parallel()
+	for _, powers := range [][]int64{{1, 1, 1, 1}, {4, 3, 2, 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newOddCluster(t, powers...)
+			c.submit(touching("a"))
+			c.decideAsOne(0)
+			for step, first := range oddity.Names() {
+				other := c.submitAs(founders[1], touching("a", "b"))
+				var hostile []*format.Tx
+				for _, second := range oddity.Names() {
+					if tx := c.odd(first, second); tx != nil && c.nodes[0].Admit([]*format.Tx{tx})[0] == nil {
+						hostile = append(hostile, tx)
+					}
+				}
+				for _, twin := range []struct {
+					call   string
+					growth uint64
+				}{{"unknown", 1}, {"touch", 0}, {"unknown", 1}} {
+					d := c.draft(leg("a", twin.call, 0, 0), leg("b", "touch", 0, 0))
+					d.Growth = twin.growth
+					hostile = append(hostile, c.sign(d, founders[0]))
+				}
+				c.enqueue(hostile)
+				c.decideAsOne(step % len(powers))
+				c.expectApplied(other)
+			}
+		})
+	}
+}
