@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cometbft/cometbft/privval"
+
 	"tidewater.example/megablock/client"
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
@@ -16,11 +18,11 @@ import (
 )
 
 // startUncorrected starts one validator, whose notary is installed, suspended, and has stored a first state.
-func startUncorrected(t *testing.T, configure func(*config.Config)) (*Network, *Node) {
+func startUncorrected(t *testing.T, prepare func(*Node)) (*Network, *Node) {
 	n := NewNetworkOf(t, BuiltIn("ledger"), 1)
 	n.SetBlockInterval(genesis.MinBlockInterval)
 	v := n.Nodes[0]
-	v.Configure(configure)
+	prepare(v)
 	Start(v)
 	n.AwaitCharter(HasEveryOperator)
 	n.Enact(`install notary 2 bundles ""`, "application notary state suspended")
@@ -44,7 +46,7 @@ func TestACorrectionKeepsTheSettingsThatTheNodeRunsWith(t *testing.T) {
 		"for the next restart": func(text string) string { return strings.Replace(text, "data = 'data'", "data = 'elsewhere'", 1) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			n, v := startUncorrected(t, func(*config.Config) {})
+			n, v := startUncorrected(t, func(*Node) {})
 			Await(t, "the notary", func() bool { return strings.Contains(v.Logs(), "application is running application=notary") })
 			before := ReadFile(t, v.Home.ConfigFile())
 			if edit(before) == before {
@@ -65,8 +67,10 @@ func TestACorrectionKeepsTheSettingsThatTheNodeRunsWith(t *testing.T) {
 func TestACorrectionKillsAProgramThatHangs(t *testing.T) {
 	dir := t.TempDir()
 	script := `cd "$0"; if [ -e began ]; then exec "$1" app notary; fi; trap 'touch asked' TERM; touch began; while :; do sleep 0.1; done`
-	n, _ := startUncorrected(t, func(c *config.Config) {
-		c.Applications = map[string]config.Application{"notary": {Command: []string{"sh", "-c", script, dir, Megablock()}}}
+	n, _ := startUncorrected(t, func(v *Node) {
+		v.Configure(func(c *config.Config) {
+			c.Applications = map[string]config.Application{"notary": {Command: []string{"sh", "-c", script, dir, Megablock()}}}
+		})
 	})
 	Await(t, "the program to hang", func() bool { _, err := os.Stat(filepath.Join(dir, "began")); return err == nil })
 	correct(n)
@@ -77,7 +81,7 @@ func TestACorrectionKillsAProgramThatHangs(t *testing.T) {
 }
 
 func TestTheMarkOfACorrectionGoesWithTheApplicationsDirectory(t *testing.T) {
-	n, v := startUncorrected(t, func(*config.Config) {})
+	n, v := startUncorrected(t, func(*Node) {})
 	Await(t, "the notary", func() bool { return strings.Contains(v.Logs(), "application is running application=notary") })
 	dir, old, good := v.ApplicationDir("notary"), filepath.Join(t.TempDir(), "old"), filepath.Join(t.TempDir(), "good")
 	backUp := func(to string) {
@@ -106,4 +110,19 @@ func TestTheMarkOfACorrectionGoesWithTheApplicationsDirectory(t *testing.T) {
 	StopCleanly(v)
 	restore(old)
 	stamp(n, 2)
+}
+
+// CometBFT's own signer does not dial again.
+func TestACorrectionKeepsARemoteSignersConnection(t *testing.T) {
+	n, _ := startUncorrected(t, func(v *Node) {
+		socket := filepath.Join(must.Get(os.MkdirTemp("", "signer")), "s") // short enough
+		t.Cleanup(func() { os.RemoveAll(filepath.Dir(socket)) })
+		v.MoveKeyAway("unix://"+socket, privval.DialUnixFn(socket))()
+	})
+	correct(n)
+	stamp(n, 1)
+	// A starved signer may lose its connection too, so this goes by the port.
+	if opened := strings.Count(ReadFile(t, n.Nodes[0].Home.Path("node.log")), "awaiting the remote signer"); opened != 1 {
+		t.Errorf("the node has opened the signer's port %d times", opened)
+	}
 }

@@ -21,6 +21,7 @@ type children struct {
 	metrics *prometheus.Registry
 	kept    map[string]*child // those that are to run
 	ended   map[string]*child // those that the last stop ended
+	signer  *remoteKey        // or nil
 }
 
 type child struct {
@@ -73,6 +74,7 @@ func (cs *children) kill(name string) {
 
 // stop ends them all, and waits for that. A later keep starts a new process.
 func (cs *children) stop() {
+	cs.stopSigner()
 	cs.ended, cs.kept = cs.kept, map[string]*child{}
 	for _, c := range cs.ended {
 		c.stop(nil)

@@ -1,6 +1,6 @@
 # A correction of a config ended nodes, or kept them away
 
-**Found by** a model-run test of format 3 at 720fe602 (spanner-1, spanner-2, spanner-2b and spanner-3).
+**Found by** a model-run test of format 3 at 720fe602 (spanner-1, spanner-2, spanner-2b, spanner-3 and spanner-6).
 
 **How it showed.** The council's correction of a config has every node reopen at one height.
 
@@ -10,7 +10,8 @@
 | spanner-2 | The chain stood for 10 s if the old program hung. | The node waited out its grace before it opened the mesh. | That program has never run anything, so it is killed. |
 | spanner-2b | It stood for 12 s beside a paused validator. | A section for a coming application had the node ask every peer for links first. | A node that reopens has been following the chain, and does not ask. |
 | spanner-3 | A backup from before the correction never started, and a good copy in a new `data/` was moved aside without a word. | The mark of the config lay beside the directory. | It lies within. A running node puts it back within a second if the directory is emptied, and a move is logged. |
+| spanner-6 | The chain halted for good if a third used CometBFT's `priv_val_server`. | The reopening closed that signer's connection, and it does not dial again. | The port and its connections outlive any reopening that keeps the node's keys. |
 
 **Cost.** A corrected application finds the file `megablock.config` in its directory.
 
-**Tests.** `TestACorrectionKeepsTheSettingsThatTheNodeRunsWith`, `TestACorrectionKillsAProgramThatHangs`, `TestTheMarkOfACorrectionGoesWithTheApplicationsDirectory`, `TestAReopeningNodeAsksNoPeerForLinks`.
+**Tests.** `TestACorrectionKeepsTheSettingsThatTheNodeRunsWith`, `TestACorrectionKillsAProgramThatHangs`, `TestTheMarkOfACorrectionGoesWithTheApplicationsDirectory`, `TestACorrectionKeepsARemoteSignersConnection`, `TestAReopeningNodeAsksNoPeerForLinks`.
