@@ -52,3 +52,21 @@ func TestFastClocksBesideASlowOneDoNotHaltTheChain(t *testing.T) {
 		}
 	})
 }
+
+// The clocks are set right while the validators run, and then differ a little.
+func TestATimeThatWasAheadDoesNotJumpAheadAgain(t *testing.T) {
+	t.Parallel()
+	slowtest.SkipIfShort(t)
+	const lead = 20 * time.Second
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.restartWith(lead, 0, 1, 2)
+		time.Sleep(2 * time.Second)
+		for i, skew := range []time.Duration{time.Second, 0, 0} {
+			a.seats[i].clock.skew.Store(int64(skew))
+		}
+		time.Sleep(lead)
+		if a.within(lead, func() bool { return time.Until(time.UnixMilli(a.seats[0].store.tip().Time)) > slowBy+clockSlack }) {
+			t.Errorf("it is %v ahead", time.Until(time.UnixMilli(a.seats[0].store.tip().Time)))
+		}
+	})
+}

@@ -16,6 +16,8 @@ The new test found a halt too: a slow validator that returned to a waiting chain
 That header is at most 2 s ahead of a right clock, and stays so as it runs on. So the time jumps only on the word of a quorum's clocks, as it did before, and never stands.
 If a quorum's clocks are refuted, none is replaced, or a chain whose time is ahead would never wait for them. At first a third of the power had to show others,
 so two slow clocks of four still stopped the time beside an outage. A model-run test of the core at 720fe602 found that (tally-6).
+The bounds are then forgotten too. Otherwise they ran on from the wrong time, and it jumped back to them as soon as it had come within 5 s of one clock (mallet-2, from a model-run test of this fix). It can still stay up to 5 s ahead.
+`TestATimeThatWasAheadDoesNotJumpAheadAgain` fails without that.
 
 A voter also refused any header that was 30 s ahead of all that it knew. But a machine that is resumed after ten minutes knows no better, and halted a chain that needed it for as long again.
 The median lies between honest precommits, which are bounded, so the rule guards only against `be37683`. It is now off under format 3, and for a refuted clock.
