@@ -224,6 +224,8 @@ func Start(nodes ...*Node) {
 	if canHaveAPast(nodes) && (*withPast || nodes[0].Amended) {
 		nodes[0].startWithAPast()
 		nodes = slices.DeleteFunc(slices.Clone(nodes), func(v *Node) bool { return v.Power > 0 })
+	} else if len(nodes) > 0 && nodes[0].Amended && nodes[0].motions == 0 {
+		nodes[0].T.Fatal("this network cannot be amended at its first start")
 	}
 	launch(nodes...)
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -38,11 +37,7 @@ func (n *Network) startWithAPast() {
 		calls = slices.Concat(undoApplications(g), undoPrices(g), n.undoValidators(g))
 	})
 	launch(validators...)
-	if !Within(time.Minute, func() bool {
-		return !slices.ContainsFunc(validators, func(v *Node) bool { return !v.Status().GetReady() })
-	}) {
-		n.T.Skip("its network cannot be amended, since it does not become ready")
-	}
+	AwaitReady(validators...)
 	for _, v := range validators {
 		calls = append(calls, RunJSON[struct{ Call string }](n.T, "amend", "keys", v.Name, "--home", string(v.Home)).Call)
 	}
