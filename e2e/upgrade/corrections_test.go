@@ -126,3 +126,14 @@ func TestACorrectionKeepsARemoteSignersConnection(t *testing.T) {
 		t.Errorf("the node has opened the signer's port %d times", opened)
 	}
 }
+
+func TestANodeStillReloadsAfterACorrection(t *testing.T) {
+	n, v := startUncorrected(t, func(*Node) {})
+	correct(n)
+	v.Configure(func(c *config.Config) { c.Mesh.Followers = []format.Address{format.AddressOf(Alice)} })
+	logged := func(text string) bool { return strings.Contains(ReadFile(t, v.Home.Path("node.log")), text) }
+	Await(t, "the reload", func() bool { return logged("the list of followers has changed") || logged("cannot take effect") })
+	if logged("cannot take effect") {
+		t.Error("it refuses a sound file")
+	}
+}

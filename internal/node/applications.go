@@ -202,7 +202,7 @@ func (n *node) startApplication(part format.Part, name string) (*protocol.Client
 			return nil, err
 		}
 		s.config.Applications, s.nodeKey = current.Applications, n.keyInForce()
-		n.noteSection(name, current.Applications[name])
+		n.noteSection(name, current)
 	}
 	config := s.configOf(part) // first, so that it is never newer than the file
 	if n.book.IsCorrected(part) && s.config.Applications[name].Address == "" {

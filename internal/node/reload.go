@@ -36,9 +36,9 @@ func (n *node) reload(ctx context.Context, d *doorman) error {
 			continue
 		}
 		if err == nil {
-			for name, section := range c.Applications {
+			for name := range c.Applications {
 				if _, added := n.book.Network().Part(name); !added {
-					n.noteSection(name, section)
+					n.noteSection(name, c)
 				}
 			}
 			err = n.apply(c, d)

@@ -48,12 +48,16 @@ func (n *node) note(change func(*inForce)) {
 	}
 }
 
-// noteSection keeps an application's section, for one that the council has added since the start, or may add.
-func (n *node) noteSection(name string, section config.Application) {
+// noteSection keeps a file's section for an application that the council has added since the start, or may add. The file may have none.
+func (n *node) noteSection(name string, file config.Config) {
 	n.note(func(f *inForce) {
 		sections := map[string]config.Application{}
 		maps.Copy(sections, f.config.Applications)
-		sections[name], f.config.Applications = section, sections
+		delete(sections, name)
+		if section, given := file.Applications[name]; given {
+			sections[name] = section
+		}
+		f.config.Applications = sections
 	})
 }
 

@@ -39,15 +39,16 @@ A simulation of the tree with 65,472 places and 400,000 references forgot none b
 
 **Cost.** Up to a sixteenth of the limit is never given back, which is 8 MiB and 1 MiB of overhead by default. A creation reads up to 14 pages more. Each of the three applications needs a motion.
 
-## Why no program can mend the rest
+## Still open
 
 What remains is a prepared payment that outlives its unpaid object, whose creator uses the reference again after the application has forgotten it.
 
 Offers lapse without end, and the state is bounded. So two histories with different sets of lapsed references lead to one state, and some reference r is in the first and not the second.
 In both, the seller now issues r, and the same bytes arrive to pay it. In the first they were signed for the old invoice, and in the second for this one: a file may have any `not_after`, and names only the ID.
 The application must answer both alike. It pays the wrong invoice in the first, or refuses a fresh reference or its payment in the second. The documents promise both of those, and since offers are free, anyone could bring such refusals about for good.
+So a fix must refuse something that works today. One is left to try: the node tells the application a prepared payment's `not_after`, and later rules refuse one that outlives its object, unless it names that object's time. That breaks such files of existing programs, and was not built.
 A payer has an exact remedy, which rules 2 did not keep: a `not_after` no later than the object's `lapses`.
 
 **Tests.** `TestAPaymentForASettledInvoiceReachesNoNewOne`, `TestTheReferenceOfALapsedObjectStaysTaken`, `TestRetiredReferencesStopGrowing`, `TestRules1KeepTheResultsOfVersion2`.
 For rules 3: `TestAVeryLatePaymentForALapsedInvoiceReachesNoNewOne`, `TestAReferenceOutlivesTheTransactionsThatAHaltKeptWaiting`, `TestUnpaidReferencesStopGrowing`, `TestRules2KeepTheResultsOfVersion3`.
-`TestAPaymentThatOutlivesItsInvoiceReachesNoNewOneAfterAnyNumberOfOthers` shows the limit, and is expected to fail.
+`TestAPaymentThatOutlivesItsInvoiceReachesNoNewOneAfterAnyNumberOfOthers` shows the rest, and is expected to fail.

@@ -12,6 +12,8 @@
 | spanner-3 | A backup from before the correction never started, and a good copy in a new `data/` was moved aside without a word. | The mark of the config lay beside the directory. | It lies within. A running node puts it back within a second if the directory is emptied, and a move is logged. |
 | spanner-6 | The chain halted for good if a third used CometBFT's `priv_val_server`. | The reopening closed that signer's connection, and it does not dial again. | The port and its connections outlive any reopening that keeps the node's keys. |
 
+**A bug in the fix,** found by a model-run test at 71e0e4cf (plumb-3). An added application without a section was kept as an empty one, which no configuration may have. So after a reopening every reload failed, and a revoked token was still served. Only a section that exists is now kept: `TestANodeStillReloadsAfterACorrection`.
+
 **Cost.** A corrected application finds the file `megablock.config` in its directory.
 
 **Tests.** `TestACorrectionKeepsTheSettingsThatTheNodeRunsWith`, `TestACorrectionKillsAProgramThatHangs`, `TestTheMarkOfACorrectionGoesWithTheApplicationsDirectory`, `TestACorrectionKeepsARemoteSignersConnection`, `TestAReopeningNodeAsksNoPeerForLinks`.
