@@ -10,3 +10,6 @@
 
 **Test.** `TestAReplayIsJudgedByThePaceThatItHasShown` checks only the measure. A real follower with 100 blocks of 500 ms each took a snapshot with the fix, and none without it, in one run each.
 That scene is no test, since such an import is given up after 2 s on a crowded machine.
+
+**Still open,** found by a model-run test at 720fe602 (spanner-7). An ABCI application that needs 115 ms for a block, at an interval of 125, imported on a new disk and then lost ground: from 27 to 47 heights behind in 100 s. At 95 ms it returned in 21 s.
+Within a window nothing imports, which `TestACopyThatLosesGroundWithinAWindowIsOfferedASnapshot` shows. Why a replayed block costs more than a live one was not traced, and no fix was tried. An import alone may not help, since it too leaves a lag.
