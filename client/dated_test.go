@@ -15,6 +15,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	ts "tidewater.example/megablock/internal/base/typescripttest"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
@@ -221,8 +222,9 @@ func (d *dynasty) useReference(key ed25519.PrivateKey, asParty bool) *format.Tx 
 }
 
 // Two nodes keep the height, and show two certificates. Either Alice's own payment has applied, and the other is forged with a key that is not hers.
-// Or hers has lapsed, and the other was rejected under her new key. The client hears the same in both cases.
-func TestNeitherOfTwoCertificatesOfAPastQuorumDecidesAReference(t *testing.T) {
+// Or hers has lapsed, and the other was rejected under her new key. The client hears the same in both cases, and here the second is true.
+func TestAPastQuorumThatShowsItsCertificateLeavesNoReferenceUndecided(t *testing.T) {
+	bug := knownbug.Expect(t, "a past quorum's certificate of a height that one honest node keeps leaves a reference undecided")
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	d, holder := newDynasty(), format.AddressOf(newKey(0))
 	d.amend(100, 1)
@@ -241,7 +243,9 @@ func TestNeitherOfTwoCertificatesOfAPastQuorumDecidesAReference(t *testing.T) {
 		client := must.Get(New(Config{Genesis: &g, Retry: Retry{After: time.Hour, Tries: 4}}))
 		q := HistoryQuery{Subject: format.Subject{Account: holder, Reference: 7}, NewestFirst: true}
 		page, err := client.History(t.Context(), q, ReadOptions{Route: Route{Entry: []int{first}}})
-		if client.Close(); err == nil && len(page.Entries) > 0 {
+		if client.Close(); err != nil || len(page.Entries) == 0 {
+			bug.Errorf("got %+v, %v", page, err)
+		} else if page.Entries[0].Outcome.Status != format.Rejected {
 			t.Errorf("got %+v", page.Entries[0].Outcome)
 		}
 	}

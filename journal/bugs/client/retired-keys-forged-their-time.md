@@ -21,7 +21,7 @@ It avoided the first node whose certificate was contradicted, and then took the 
 
 No client can decide there by certificates and entries. Let two nodes, each with under a third of the power, show two valid certificates of one height. One has the holder's own transaction as applied, and the other has one under another key as rejected.
 Either the first is true, and the forger has made a key up. Or the first had lapsed, the holder had replaced its keys, and the second is true. The replies are the same, and the fates are opposite.
-The marked test had hidden that: its honest validators called a height pruned and yet showed its entries, which no node does. `TestNeitherOfTwoCertificatesOfAPastQuorumDecidesAReference` replaces it.
+The marked test had hidden that: its honest validators called a height pruned and yet showed its entries, which no node does. `TestAPastQuorumThatShowsItsCertificateLeavesNoReferenceUndecided` now stages these two nodes. It fails on the forged fate, and is marked for the lack of the true one, since the headers [below](#what-remains) would tell them apart.
 
 ## What remains
 
