@@ -145,7 +145,7 @@ type chronicler struct {
 	outcome format.Outcome
 	pruned  bool
 	used    bool // by the row
-	far     bool // it shows its roots after others do
+	far     bool // it shows its roots and its history after others do
 }
 
 func (c chronicler) results() format.Results {
@@ -179,6 +179,9 @@ func (c chronicler) GetRoots(_ context.Context, r *connect.Request[apiv1.GetRoot
 func (c chronicler) GetHistory(context.Context, *connect.Request[apiv1.GetHistoryRequest]) (*connect.Response[apiv1.GetHistoryResponse], error) {
 	if c.tx == nil {
 		return connect.NewResponse(&apiv1.GetHistoryResponse{Height: 500, Next: "1", Done: true}), nil
+	}
+	if c.far {
+		time.Sleep(300 * time.Millisecond)
 	}
 	receipt := &apiv1.Receipt{Height: 5, Proof: c.results().Receipt(5, format.NodePart, 0, 0).Append(nil)}
 	return connect.NewResponse(&apiv1.GetHistoryResponse{
@@ -359,4 +362,17 @@ func TestAUseThatCannotBeShownIsNotCalledAbsent(t *testing.T) {
 		g.Validators[i].API = chronicler{dynasty: d, used: true}.serve(t)
 	}
 	ts.Concludes(t, "^Unanswered: reference 7 is used", &g, 0, ts.Question{"reference", holder[:], 7})
+}
+
+func TestTypeScriptAwaitsTheOneValidatorThatKeepsAReference(t *testing.T) {
+	t.Parallel()
+	d, holder := newDynasty(), format.AddressOf(newKey(0))
+	d.amend(100)
+	g := *d.Genesis()
+	g.Validators = slices.Clone(g.Validators)
+	for i := range g.Validators {
+		g.Validators[i].API = chronicler{dynasty: d, used: true}.serve(t)
+	}
+	g.Validators[3].API = chronicler{dynasty: d, used: true, far: true, tx: d.useReference(newKey(0), false)}.serve(t)
+	ts.Concludes(t, `^"applied"`, &g, 0, ts.Question{"reference", holder[:], 7})
 }

@@ -332,11 +332,11 @@ export class Client {
   async reference(account: Address, reference: bigint, limits: Limits = {}): Promise<Entry | undefined> {
     wellFormed(reference > 0n, "a reference is not zero");
     await this.#refresh(limits);
-    const find = () => this.#persist((signal) => findNewest(this.#chain, { account, reference }, signal), limits);
-    const found = await find();
+    const find = (isUsed: boolean) => this.#persist((signal) => findNewest(this.#chain, { account, reference }, isUsed, signal), limits);
+    const found = await find(false);
     if (found || !(await this.#persist((signal) => testRow(this.#chain, account, (row) => hasUsed(row, reference), signal), limits))) return found;
     await this.sync(limits); // It may just have been used.
-    return (await find()) ?? (await this.#findRejection(account, reference, limits))
+    return (await find(true)) ?? (await this.#findRejection(account, reference, limits))
       ?? Promise.reject(new Unanswered(`reference ${reference} is used or forgotten, and no endpoint shows its transaction: ask again, or ask an archive`));
   }
 

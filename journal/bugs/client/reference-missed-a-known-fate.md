@@ -11,3 +11,6 @@ Beyond those the answer is still "not known". [Format 3](../../decisions/format-
 A reference whose transaction still waits now costs a call to each endpoint, and up to ten pages of history.
 
 Tests: `TestOneNodeCannotHideWhatBecameOfAReference` and `TestAReferenceThatANodeLegsRejectionUsedIsFound`.
+
+A later reading found that TypeScript waited for followers, and not for a validator that is the only archive. It then threw for a number that was used. Once the row shows a use, it now awaits every node, which costs up to 10 s beside one that hangs.
+Test: `TestTypeScriptAwaitsTheOneValidatorThatKeepsAReference`.

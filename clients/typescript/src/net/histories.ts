@@ -74,21 +74,24 @@ export async function completePage(chain: Chain, source: Node, subject: Subject,
 /**
  * Asks all nodes for a subject's newest entry. That there is none takes the word of every node, or else
  * of over a third of the power and of every node without power, since that may be the only archive.
+ * If it is known that there was one, it `awaitsAll`, since a validator may be the archive too.
  */
-export function findNewest(chain: Chain, subject: Subject, signal: AbortSignal): Promise<Entry | undefined> {
+export function findNewest(chain: Chain, subject: Subject, awaitsAll: boolean, signal: AbortSignal): Promise<Entry | undefined> {
   const { router } = chain;
   const [{ nodes }, lacking] = [router, new Set<Node>()];
   const followers = nodes.filter((node) => !router.validatorsOf([node]).some((v) => v.power > 0n));
   return new Promise((resolve, reject) => {
     let cause: unknown;
+    const isDenied = () => lacking.size === nodes.length || (router.includesHonest(lacking) && followers.every((follower) => lacking.has(follower)));
     const search = async (node: Node) => {
       for (let page: Page | undefined; !page?.done; ) {
         page = await readPage(chain, node, subject, { cursor: page?.next, newestFirst: true, limit: 1 }, signal, callMs);
         if (page.entries.length > 0) return resolve(page.entries[0]);
       }
-      if (lacking.add(node).size === nodes.length || (router.includesHonest(lacking) && followers.every((follower) => lacking.has(follower)))) resolve(undefined);
+      lacking.add(node);
+      if (!awaitsAll && isDenied()) resolve(undefined);
     };
     void Promise.all(nodes.map((node) => search(node).catch((error: unknown) => signal.aborted || router.blame(node, (cause = explain(error))))))
-      .then(() => reject(new Unanswered(`only ${lacking.size} of ${nodes.length} nodes say that there is none: ${String(cause)}`, { cause })));
+      .then(() => (isDenied() ? resolve(undefined) : reject(new Unanswered(`only ${lacking.size} of ${nodes.length} nodes say that there is none: ${String(cause)}`, { cause }))));
   });
 }
