@@ -5,6 +5,7 @@ package durable
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 
@@ -31,6 +32,19 @@ func MakeDir(fs vfs.FS, dir string) error {
 		}
 	}
 	return nil
+}
+
+// Identity tells a real directory from any other that takes its place. It is empty where that cannot be told.
+func Identity(path string) string {
+	dir, err := vfs.Default.OpenDir(path)
+	if err != nil {
+		return ""
+	}
+	defer dir.Close()
+	if id := identify(dir); id.Born != 0 {
+		return fmt.Sprint(id.Inode, "-", id.Born)
+	}
+	return ""
 }
 
 // SyncDir makes a directory's entries durable.

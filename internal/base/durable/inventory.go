@@ -139,6 +139,7 @@ func (v *Inventory) sync(disk vfs.FS, path string, own bool) error {
 		return ours(err)
 	}
 	defer file.Close()
+	defer takeTurnAt(file)()
 	found := stampOfFile(file)
 	if err := syncNoted(disk, path, file); err != nil || found == noStamp {
 		return err
@@ -155,6 +156,18 @@ func (v *Inventory) sync(disk vfs.FS, path string, own bool) error {
 	}
 	v.add(stampOfFile(file), path)
 	return nil
+}
+
+// takeTurnAt locks a file that has several names. Another node may be starting with it, and each would take the other's sync for one that was cut off.
+func takeTurnAt(file vfs.File) (done func()) {
+	var stat unix.Stat_t
+	fd := int(file.Fd())
+	if unix.Fstat(fd, &stat) != nil || stat.Mode&unix.S_IFMT != unix.S_IFREG || stat.Nlink < 2 {
+		return func() {}
+	}
+	for errors.Is(unix.Flock(fd, unix.LOCK_EX), unix.EINTR) {
+	}
+	return func() { _ = unix.Flock(fd, unix.LOCK_UN) }
 }
 
 // adopt writes what the kernel has of a file that another program wrote. What it has dropped is beyond help.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -131,6 +132,43 @@ func TestAFileWhoseSyncWasCutOffIsNotWrittenUnderItsWriter(t *testing.T) {
 	} else {
 		ended()
 	}
+}
+
+// That is how Pebble takes in a table.
+func TestAFileStaysListedThroughALinkAndTheRemovalOfItsFirstName(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	disk, draft, table := must.Get(OpenInventory(dir, dir)).FS(), filepath.Join(dir, "draft"), filepath.Join(dir, "table")
+	file := must.Get(disk.Create(draft, vfs.WriteCategoryUnspecified))
+	must.Get(file.Write(bytes.Clone(tableContent)))
+	must.Do(errors.Join(os.Chtimes(draft, past, past), file.Close()))
+	for _, step := range []func() error{func() error { return disk.Link(draft, table) }, func() error { return disk.Remove(draft) }} {
+		time.Sleep(20 * time.Millisecond) // Times may be coarse.
+		must.Do(step())
+	}
+	if isWrittenAtAStart(t, dir, table) {
+		t.Error("the owner's own table is written again")
+	}
+}
+
+// The homes of a test network share their accounts.
+func TestStartsThatShareAFileDoNotFailEachOther(t *testing.T) {
+	t.Parallel()
+	shared := filepath.Join(t.TempDir(), "accounts")
+	put(shared, past)
+	var starts sync.WaitGroup
+	for range 4 {
+		dir := t.TempDir()
+		must.Do(os.Link(shared, filepath.Join(dir, "accounts")))
+		starts.Go(func() {
+			for range 20 {
+				if _, err := OpenInventory(dir, dir); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	starts.Wait()
 }
 
 func TestAnInventoryForgetsFilesThatAreGone(t *testing.T) {

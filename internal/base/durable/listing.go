@@ -1,13 +1,19 @@
 package durable
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
 
 // FS returns the real file system, for stores that sync what they write. It lists each file as they close it.
-func (v *Inventory) FS() vfs.FS { return &listingFS{vfs.Default, v} }
+func (v *Inventory) FS() vfs.FS { return &listingFS{FS: vfs.Default, inventory: v} }
 
 type listingFS struct {
 	vfs.FS
 	inventory *Inventory
+	links     sync.Map // a file's second name, by its first, until that is removed
 }
 
 type listedFile struct {
@@ -38,12 +44,29 @@ func (fs *listingFS) opened(path string, found stamp) func(vfs.File, error) (vfs
 	}
 }
 
-// Rename keeps a file listed, although its stamp changes.
 func (fs *listingFS) Rename(from, to string) error {
-	listed := fs.inventory.has(stampAt(from))
-	err := fs.FS.Rename(from, to)
-	if err == nil && listed {
-		fs.inventory.add(stampAt(to), to)
+	return fs.relist(from, to, func() error { return fs.FS.Rename(from, to) })
+}
+
+func (fs *listingFS) Link(from, to string) error {
+	fs.links.Store(from, to)
+	return fs.relist(from, to, func() error { return fs.FS.Link(from, to) })
+}
+
+func (fs *listingFS) Remove(path string) error {
+	if other, linked := fs.links.LoadAndDelete(path); linked {
+		return fs.relist(path, other.(string), func() error { return fs.FS.Remove(path) })
+	}
+	return fs.FS.Remove(path)
+}
+
+// relist keeps a file listed through a change of its names, which changes its stamp.
+func (fs *listingFS) relist(before, after string, change func() error) error {
+	var was, is unix.Stat_t
+	listed := fs.inventory.has(stampOf(&was, unix.Stat(before, &was)))
+	err := change()
+	if now := stampOf(&is, unix.Stat(after, &is)); err == nil && listed && is.Ino == was.Ino {
+		fs.inventory.add(now, after)
 	}
 	return err
 }

@@ -52,3 +52,6 @@ It costs one write of the cached part of the files that were open at a kill, of 
 
 **A note of a cut-off sync could have a file written under its writer,** as a reader of the code suspected. The note went by the inode alone, so a later file could inherit it. It now has the time of birth too,
 and a file that some process has open for writing keeps its note for a later start: `TestAFileWhoseSyncWasCutOffIsNotWrittenUnderItsWriter`. A file system without leases cannot tell of a writer, and there only the directory's lock keeps one out.
+
+**Two faults of the inventory.** Pebble takes a table in by a link and a removal, which change its stamp, so a real restart wrote all the kit's new tables again: `TestAFileStaysListedThroughALinkAndTheRemovalOfItsFirstName`.
+And two nodes of a test network that started at once took each other's sync of their common `accounts.bin` for a failed one, so one exited. A file with several names is now locked meanwhile: `TestStartsThatShareAFileDoNotFailEachOther`.
