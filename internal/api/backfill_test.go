@@ -95,6 +95,13 @@ func TestThePageCallsNothingPrunedThatIsBeingFetched(t *testing.T) {
 	}
 }
 
+func TestRootsThatAreBeingFetchedAreNotCalledPruned(t *testing.T) {
+	t.Parallel()
+	_, node, _ := afterASnapshot(t)
+	_, err := node.Service.GetRoots(t.Context(), connect.NewRequest(&apiv1.GetRootsRequest{Height: 2}))
+	wantRefusal(t, err, apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED)
+}
+
 func TestAHeightInAGapIsRefusedWithTheNextThatIsKept(t *testing.T) {
 	t.Parallel()
 	chain := apitest.NewChain(t, 1)

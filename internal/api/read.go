@@ -129,6 +129,9 @@ func (s *Server) certificateFor(ctx context.Context, request *apiv1.GetRootsRequ
 		return nil, err
 	}
 	if oldest := s.oldest(); exact && height < oldest && !s.history.Keeps(height) && !request.GetOfSegment() {
+		if s.regains(height) {
+			return nil, errFetchingPast
+		}
 		return nil, prunedBelow(min(oldest, s.history.NextKept(height)))
 	}
 	err = s.awaitHistory(ctx, height, time.Now().Add(maxHeightWait), polling, func() (err error) {
