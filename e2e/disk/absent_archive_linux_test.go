@@ -62,6 +62,7 @@ func unmountFromAnArchive(t *testing.T, dir string) {
 
 	t.Log("a new disk in that place is the operator's choice")
 	Check(t, syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=1g"))
+	Check(t, os.Remove(archive.Home.MountMark()))
 	Start(archive)
 	AwaitReady(archive)
 }

@@ -7,7 +7,9 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
+	"tidewater.example/megablock/internal/base/durable"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/node/config"
 )
@@ -55,5 +57,35 @@ func TestAnArchiveMissesADiskHoweverThatIsAttached(t *testing.T) {
 			}
 			must.Do(errors.Join(os.Remove(home.MountMark()), n.checkMount()))
 		})
+	}
+}
+
+// A container's volume is a mount point, whether or not its host has mounted the disk. The test needs root.
+func TestAnArchiveMissesADiskBehindAVolume(t *testing.T) {
+	t.Parallel()
+	home := config.Home(t.TempDir())
+	n := &node{settings: &settings{home: home, data: home.Data(config.Default())}, log: slog.New(slog.DiscardHandler)}
+	n.config.History.Archive = true
+	data := string(n.data)
+	must.Do(os.Mkdir(data, 0o700))
+	mount := func() {
+		if err := syscall.Mount("", data, "tmpfs", 0, ""); err != nil {
+			t.Skip(err)
+		}
+		t.Cleanup(func() { must.Do(syscall.Unmount(data, syscall.MNT_DETACH)) })
+		if durable.Identity(data) == "" {
+			t.Skip("this file system keeps no times of birth")
+		}
+	}
+	mount()
+	must.Do(errors.Join(n.checkMount(), n.markArchive(), os.RemoveAll(n.data.History())))
+	if err := n.checkMount(); err != nil {
+		t.Errorf("on the same disk, emptied: %v", err)
+	}
+	for was := durable.Identity(data); durable.Identity(data) == was; time.Sleep(time.Millisecond) { // Times may be coarse.
+		mount()
+	}
+	if must.Do(n.markArchive()); n.checkMount() == nil {
+		t.Error("it starts on another disk")
 	}
 }
