@@ -140,6 +140,7 @@ func (c *cli) amend(ctx context.Context, s *session, f amendFlags, args []string
 	if f.signing.from == "" && (len(f.keys) == 0 || f.signing.dryRun) {
 		return v, nil
 	}
+	s.expectReopening(v.old, next)
 	if v.Sent, err = c.sendAmendment(ctx, s, f, legs); err != nil || !s.sending.Load() {
 		v.advice = ""
 		return v, err

@@ -26,6 +26,15 @@ func motionNotes(old, next *genesis.Charter, motion []format.Leg) (notes []strin
 	return notes
 }
 
+// expectReopening notes whether a motion corrects a config, after which the nodes' silence is no reason to give up.
+func (s *session) expectReopening(old, next *genesis.Charter) {
+	for part, was := range old.Applications {
+		if next.Applications[part].ConfigHash != was.ConfigHash {
+			s.reopens.Store(true)
+		}
+	}
+}
+
 // checkPassed fails unless the newest charter has a motion's changes to an older one. Its votes also end when any other passes.
 func checkPassed(changes []string, old, newest *genesis.Charter) error {
 	made := genesis.Changes(old, newest)

@@ -35,3 +35,17 @@ func TestAReviewNamesAGrantAndAdvisesQuarantine(t *testing.T) {
 		t.Error("it advises what the motion does already")
 	}
 }
+
+func TestAmendOutlastsTheReopeningThatItsCorrectionCauses(t *testing.T) {
+	g := &genesis.Genesis{Applications: []genesis.Application{{Name: "kv"}}}
+	old, s := g.Charter(), &session{genesis: g} // It knows no node, so none answers.
+	next := old.Clone()
+	next.Applications[0].LegPrice++
+	if s.expectReopening(old, next); s.diagnose(t.Context()) == nil {
+		t.Error("after another motion it does not report the silence")
+	}
+	next.Applications[0].ConfigHash[0]++
+	if s.expectReopening(old, next); s.diagnose(t.Context()) != nil {
+		t.Error("after a correction it gives up")
+	}
+}

@@ -47,6 +47,7 @@ type session struct {
 	// The question and its diagnosis, which run at once, share these.
 	wanted     atomic.Uint64 // the height that a read names, or zero
 	sending    atomic.Bool   // the command sends a transaction
+	reopens    atomic.Bool   // that has all nodes close their ports for a moment
 	belowFloor atomic.Bool   // no node says that it has reached the floor
 }
 
@@ -288,7 +289,9 @@ func (s *session) diagnose(ctx context.Context) error {
 		}
 		return nil
 	}
-	if err := all.silence(); err != nil {
+	if err := all.silence(); err != nil && s.reopens.Load() {
+		return nil //nolint:nilerr // They will be back.
+	} else if err != nil {
 		return cmp.Or(s.prober.checkScheme(ctx), err)
 	}
 	return fmt.Errorf("the nodes do not have the genesis %.12s of %s: set --home to a directory with theirs", ours, s.home)

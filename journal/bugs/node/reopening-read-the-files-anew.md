@@ -14,6 +14,8 @@
 
 **A bug in the fix,** found by a model-run test at 71e0e4cf (plumb-3). An added application without a section was kept as an empty one, which no configuration may have. So after a reopening every reload failed, and a revoked token was still served. Only a section that exists is now kept: `TestANodeStillReloadsAfterACorrection`.
 
+**`amend` failed although its correction had passed,** if its one look for a reason, 2 s after its start, met the reopening. The script of plumb-3 showed that by chance. It now waits for the nodes after such a motion: `TestAmendOutlastsTheReopeningThatItsCorrectionCauses`. Any other command that looks just then still gives up, as at any restart.
+
 **Cost.** A corrected application finds the file `megablock.config` in its directory.
 
 **Tests.** `TestACorrectionKeepsTheSettingsThatTheNodeRunsWith`, `TestACorrectionKillsAProgramThatHangs`, `TestTheMarkOfACorrectionGoesWithTheApplicationsDirectory`, `TestACorrectionKeepsARemoteSignersConnection`, `TestAReopeningNodeAsksNoPeerForLinks`.
