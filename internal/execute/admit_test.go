@@ -116,24 +116,34 @@ func TestHostileBundlesMakeNoOtherWait(t *testing.T) {
 			c.submit(touching("a"))
 			c.decideAsOne(0)
 			for step, first := range oddity.Names() {
-				other := c.submitAs(founders[1], touching("a", "b"))
-				var hostile []*format.Tx
-				for _, second := range oddity.Names() {
-					if tx := c.odd(first, second); tx != nil && c.nodes[0].Admit([]*format.Tx{tx})[0] == nil {
-						hostile = append(hostile, tx)
+				// Others' bundles come before the hostile ones, after them, both, or only at later heights.
+				beside := func(hostile []*format.Tx) {
+					var others []format.ID
+					if step&1 != 0 {
+						others = c.submitAs(founders[1], touching("a", "c"))
 					}
+					if c.enqueue(hostile); step&2 != 0 {
+						others = append(others, c.submitAs(founders[1], touching("a", "b"))...)
+					}
+					c.decideAsOne(step / 4 % len(powers))
+					c.expectApplied(others)
 				}
+				var twins, odd []*format.Tx
 				for _, twin := range []struct {
 					call   string
 					growth uint64
 				}{{"unknown", 1}, {"touch", 0}, {"unknown", 1}} {
 					d := c.draft(leg("a", twin.call, 0, 0), leg("b", "touch", 0, 0))
 					d.Growth = twin.growth
-					hostile = append(hostile, c.sign(d, founders[0]))
+					twins = append(twins, c.sign(d, founders[0]))
 				}
-				c.enqueue(hostile)
-				c.decideAsOne(step % len(powers))
-				c.expectApplied(other)
+				beside(twins)
+				for _, second := range oddity.Names() {
+					if tx := c.odd(first, second); tx != nil && c.nodes[0].Admit([]*format.Tx{tx})[0] == nil {
+						odd = append(odd, tx)
+					}
+				}
+				beside(odd)
 			}
 		})
 	}

@@ -1,6 +1,6 @@
 # Copies of one transaction took the room for receipts
 
-**Found by** a model-run attack on the API (K70).
+**Found by** [the design of the API's bounds](../../decisions/api-bounds.md), which left it open (K70).
 
 **How it showed.** One stream's copies of a pending transaction held seven eighths of the receipts that a node may owe, so busy clients were refused.
 

@@ -1,6 +1,6 @@
 # A third that moved to wrong addresses halted the chain
 
-**Found by** a model-run test of the council's amendments. It was a listed bug.
+**Found by.** It was among the known issues, which do not say who found it.
 
 **How it showed.** Two validators swapped their addresses by a slip. At the first height of that charter nobody reached them, so no correction could be ordered.
 

@@ -1,6 +1,6 @@
 # One liar could have a dissent's alarm name the wrong transaction
 
-**Found by** a model-run reading of the alarms. It was a listed bug.
+**Found by.** It was among the known issues, which do not say who found it.
 
 **How it showed.** The alarm and its evidence named a transaction on which all validators agree.
 
