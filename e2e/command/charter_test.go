@@ -23,6 +23,7 @@ func TestANewNetworkHasACouncilWithNoStepByHand(t *testing.T) {
 	cold := testnet.Key("e2e", "cold")
 	Check(t, keyfile.Save(home.AccountKeyFile("cold"), cold))
 	Check(t, keyfile.Save(home.AccountKeyFile("alice"), Alice))
+	Check(t, keyfile.Save(home.AccountKeyFile("zoe"), testnet.Key("e2e", "zoe")))
 	// One operator keeps its key elsewhere, and has saved its address on Windows.
 	Check(t, os.WriteFile(n.Nodes[0].Home.OperatorAddressFile(), []byte("\ufeff"+format.AddressOf(cold).Checksummed()+"\r\n"), 0o644))
 	if n.Genesis.Format >= genesis.Format3 { // as 'init --operator' sees to
@@ -45,13 +46,14 @@ func TestANewNetworkHasACouncilWithNoStepByHand(t *testing.T) {
 	Run(t, vote(home.AccountKeyFile("cold"))...)
 	Run(t, vote(n.Nodes[1].Home.OperatorKeyFile())...)
 	WantText(t, Run(t, "charter", at), "2 of the 3 voting power that it needs: validator0, validator1", "signed by")
-	RunFailing(t, "no_row", "account", "open", at, "--from=alice", "@cold")
+	RunFailing(t, "no_row", "account", "open", at, "--from=alice", "@zoe")
 	Run(t, vote(n.Nodes[2].Home.OperatorKeyFile())...)
 	RunFailing(t, "stale_motion", vote(n.Nodes[3].Home.OperatorKeyFile())...)
 
-	Run(t, "account", "open", at, "--from=alice", "@cold", "--node", n.Nodes[4].API)
-	RunFailing(t, "the giver has 100, not 101", "account", "give", at, "--from=alice", "@cold", "101")
-	Run(t, "account", "give", at, "--from=alice", "cold", "40")
+	RunFailing(t, "has a row already", "account", "open", at, "--from=alice", "@cold") // as every operator has
+	Run(t, "account", "open", at, "--from=alice", "@zoe", "--node", n.Nodes[4].API)
+	RunFailing(t, "the giver has 100, not 101", "account", "give", at, "--from=alice", "@zoe", "101")
+	Run(t, "account", "give", at, "--from=alice", "zoe", "40")
 	if got := RunJSON[struct{ Row format.Row }](t, "account", "@alice", at); got.Row.Credit != 60 {
 		t.Errorf("the row is %+v", got.Row)
 	}
