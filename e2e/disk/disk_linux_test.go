@@ -260,6 +260,9 @@ func TestADamagedFileEndsInARecoveryOrAClearStop(t *testing.T) {
 		t.Fatal("the signer has no files")
 	}
 	for _, path := range signerFiles {
+		if ReadFile(t, path) == "" { // One save may have done for all stints.
+			continue
+		}
 		Kill(v)
 		flipABit(t, path)
 		Start(v)

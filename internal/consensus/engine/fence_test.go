@@ -79,14 +79,20 @@ func TestAFailBackIsNoticedAfterItsOnlyWitnessHasBeenWiped(t *testing.T) {
 	})
 }
 
+// inFencedArena has four validators decide some heights under format 3, and hands a test one of them.
+func inFencedArena(t *testing.T, validator int, test func(*testing.T, *arena, *seat)) {
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.useFormat3()
+		a.start(0, 1, 2, 3)
+		must.Get(a.seats[validator].Await(t.Context(), 5))
+		test(t, a, a.seats[validator])
+	})
+}
+
 func TestAKeyIsNotHeldBackByItsOwnFence(t *testing.T) {
 	t.Parallel()
 	const returning, silent = 1, 3
-	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
-		a.useFormat3()
-		s := a.seats[returning]
-		a.start(0, 1, 2, 3)
-		must.Get(s.Await(t.Context(), 5))
+	inFencedArena(t, returning, func(t *testing.T, a *arena, s *seat) {
 		a.snub(silent, returning)
 		s.chain.unready.Store(true) // so that it has a memo, and has yet to sign
 		if a.reboot(returning); !a.within(time.Minute, s.voter.secured.Load) || a.seats[0].stints.fence(returning) == 0 {
@@ -104,11 +110,7 @@ func TestAKeyIsNotHeldBackByItsOwnFence(t *testing.T) {
 func TestALiarCannotVoidAMemoWithAFence(t *testing.T) {
 	t.Parallel()
 	const restarted, liar = 1, 3
-	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
-		a.useFormat3()
-		s := a.seats[restarted]
-		a.start(0, 1, 2, 3)
-		must.Get(s.Await(t.Context(), 3))
+	inFencedArena(t, restarted, func(t *testing.T, a *arena, s *seat) {
 		a.stop(restarted)
 		check(t, a.seats[liar].stints.raise(t.Context(), restarted, math.MaxInt64))
 		must.Get(a.seats[0].Await(t.Context(), 20))
