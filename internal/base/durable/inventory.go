@@ -173,7 +173,7 @@ func takeTurnAt(file vfs.File) (done func()) {
 // adopt writes what the kernel has of a file that another program wrote. What it has dropped is beyond help.
 func adopt(disk vfs.FS, path string, file vfs.File) error {
 	info, err := file.Stat()
-	if err != nil {
+	if err != nil || info.Size() == 0 { // A lock file has nothing to lose, and to open it may take long.
 		return err
 	}
 	if hasWriter(file) {
