@@ -1,0 +1,31 @@
+# New seeds, and the finds' scripts, after the fence
+
+All ran on a crowded machine.
+
+## Seeds
+
+At 4f35930d, seeds from 750001001, 500100001 and 1750000101 on were run in ranges of 1,000: 664, 330 and 6 of each. No seed showed a fork or a second signature. These failed.
+
+| Seed | What | Verdict |
+|---|---|---|
+| 1750000116 and others | The simulation's operator panicked on an added validator's name. | Mended there |
+| 1750000107, 1750000130 | A start took over 25 s, since the simulation asked for links one peer after another, and some were silent. | Mended there: a node asks all at once. |
+| 1750000128 | A reboot waited for a validator whose old machine was stuck at its last height, and no operator came. | That is [the limit on reboots](../decisions/rolled-back-disk.md). The simulation's operator now acts. |
+| 500104420 | A lemma took the gap below a snapshot of the node's state for pruning, by reading its story. | Not confirmed |
+| 1750000103 | Four new transactions did not apply in 190 s. All links took up to 1 s, the window was 6 heights, and five small validators were faulty. Heights took 4 s, and about a third were empty because they followed a pause. | **Open.** Probably each attempt expired; that was not traced. |
+
+With the simulation mended, 1750000101 to 1750000190 all pass. That says nothing of 1750000103, whose history changed.
+
+## Real processes
+
+At 7e46250d, under format 3.
+
+| Script | Passed |
+|---|---|
+| leads-1, leads-1b, leads-2 | 10 of 10 each |
+| K37 returning, K37 stuck, K37b | 10 of 10 each |
+| K44's fail-back | 10 of 10 |
+| K44 unseen | 10 of 11. The other gave no verdict: the key skipped its rounds and signed nothing twice, and the script knew only the log line of a finished recovery. |
+| `handover-chaos` with `WITH_6=1`, seeds 101 to 105 | 5 of 5, with 52 episodes |
+
+No script has a spare that comes in by a fresh block, so the fence was tested only with engines in fake time and in the simulation.
