@@ -28,7 +28,7 @@ A model that wrote none of the change read the tests that were changed from `35f
 14. **The simulation's `mayRecoverUnattended`** excuses every rebooted key, as the new rule needs. A record that is given up as lost still fails.
 15. **The audit wants only one `adopt` under format 3,** where the genesis names the operators. It could demand a quorum. P95 still says "every validator adopts".
 16. **`TestANodeHaltsBesideAnApplicationThatCanNeitherImportNorReplay`** has the harness's patience in place of 3 s, and awaits the final error. It should also check the exit and its status. It has done so since.
-17. **`TestAClientThatHasSavedAVoidLinkFollowsTheTrueChain`** gives the true chain a later time, as a real one has, and gains three refusals and TypeScript. Its true amendment now changes only powers. Add one that changes keys.
+17. **`TestAClientThatHasSavedAVoidLinkFollowsTheTrueChain`** gives the true chain a later time, as a real one has, and gains three refusals and TypeScript. Its true amendment now changes only powers. Add one that changes keys. (It has one now: "another that changes a key".)
 18. **`TestAThiefOfTheNodeKeyCannotNameTheOperator`, `TestACharterDoesNotRepeatTheOpeningBalances` and `TestFreeGrowthDoesNotOpenTheReserve`** pass unmarked, while their bugs are rightly listed and said to fail. The first two no longer stage today's format. Stage both, as `awaitsFormat3` does.
 
 ## As strict

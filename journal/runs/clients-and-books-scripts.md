@@ -1,0 +1,20 @@
+# The scripts of the clients' and the books' finds, before and after
+
+All 56 scripts of those two areas ran on the programs and clients of 5083a1bd, and on 8f32cb39. Two or three ran at once on three shared cores, the second time beside a full CI.
+
+**At 5083a1bd,** 54 showed their bug. clients-1b and clients-5 did not in this one run, so their passing now proves little. clients-1 is the same bug as the first, and the second has shown in an earlier run.
+
+**At 8f32cb39,** 49 passed at once. The other seven:
+
+| Script | First run | Then |
+|---|---|---|
+| consensus-7 | Failed: a motion's 64 heights outlasted its 30 s. No command failed for the URL. | Passed at e34c1e50, with less load. |
+| outside-14 | Not staged: only 9 of its 40 broadcasts had an answer within 30 s. None was rejected. | Passed likewise, with all 40. |
+| leads-14, proofs-4, proofs-5 | Not staged: no pruning in time, or too few reads went to the liar. | Passed likewise. |
+| outside-9 | Not staged: `keys join` now refuses another home's key as `mb1…`, since outside-1. | A copy that gives it `keys member` shows the bug at 5083a1bd, and passes at e34c1e50. |
+| leads-3 | Not staged: `tx` waits for the home's floor, which is void, since clients-7. So its payment missed the voided heights. | A copy that deletes `seen/` after the void, as the handbook says, shows the bug at 5083a1bd, and passes at e34c1e50. |
+
+The load of books at e34c1e50 found no difference in 5,283 receipts, 7,775 movements, 278 pages and 20 statements.
+
+`TestGoAndThePageRefuseForgeriesOnAnAmendedChain` tells Go 50 lies, and the page the 28 that bear on its views. It found no fault.
+Its first form for the page shortened the page's time limit, and under load then often passed without a lie having been judged. It now waits until the page has refused the same reply five times.
