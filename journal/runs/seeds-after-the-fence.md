@@ -4,17 +4,17 @@ All ran on a crowded machine.
 
 ## Seeds
 
-At 4f35930d, seeds from 750001001, 500100001 and 1750000101 on were run in ranges of 1,000: 664, 330 and 6 of each. No seed showed a fork or a second signature. These failed.
+At 4f35930d, 30,000 seeds were run: 750001001 to 750020920, 500100001 to 500109900, and 1750000101 to 1750000280. None showed a fork or a second signature. These 13 failed.
 
 | Seed | What | Verdict |
 |---|---|---|
-| 1750000116 and others | The simulation's operator panicked on an added validator's name. | Mended there |
+| 1750000116 and seven others | The simulation's operator panicked on an added validator's name. | Mended there |
 | 1750000107, 1750000130 | A start took over 25 s, since the simulation asked for links one peer after another, and some were silent. | Mended there: a node asks all at once. |
 | 1750000128 | A reboot waited for a validator whose old machine was stuck at its last height, and no operator came. | That is [the limit on reboots](../decisions/rolled-back-disk.md). The simulation's operator now acts. |
-| 500104420 | A lemma took the gap below a snapshot of the node's state for pruning, by reading its story. | Not confirmed |
+| 500104420 | A lemma took the gap below a snapshot of the node's state for pruning, by reading its story. | The lemma now skips that case. |
 | 1750000103 | Four new transactions did not apply in 190 s. All links took up to 1 s, the window was 6 heights, and five small validators were faulty. Heights took 4 s, and about a third were empty because they followed a pause. | **Open.** Probably each attempt expired; that was not traced. |
 
-With the simulation mended, 1750000101 to 1750000190 all pass. That says nothing of 1750000103, whose history changed.
+With the simulation mended, those 180 with turnover all pass. That says nothing of 1750000103, whose history changed.
 
 ## Real processes
 
