@@ -34,6 +34,9 @@ func (s *session) prepare(f signingFlags, t client.Transaction) (view, error) {
 	if t.NotAfter = start.Add(f.validFor).UnixMilli(); f.validFor <= 0 || t.NotAfter <= time.Now().UnixMilli() {
 		return nil, errors.New("--valid-for: it would have lapsed already")
 	}
+	if time.UnixMilli(t.NotAfter).UTC().Year() > 9999 { // which RFC 3339 cannot write
+		return nil, errors.New("--valid-for: it would lapse after the year 9999")
+	}
 	p, err := client.Propose(s.genesis.Hash(), t)
 	if err != nil {
 		return nil, err

@@ -224,6 +224,13 @@ func TestALargeReferenceIsExactInJSON(t *testing.T) {
 	d.want(0, `"gap":"1799496000123456789"`, "account @alice --json --timeout 10m")
 }
 
+func TestAFileCannotLastBeyondTheYear9999(t *testing.T) {
+	d, file := newDeskOf(t, 1), filepath.Join(t.TempDir(), "deal.json")
+	prepare := pay + "--json --reference 1 --prepare " + file + " --not-before 9999-12-31T00:00:00Z notes write a b --valid-for "
+	d.want(1, "after the year 9999", prepare+"24h")
+	d.want(0, `"not_after":"9999-12-31T23:00:00Z"`, prepare+"23h")
+}
+
 func TestARetentionCannotBeMinutesByMistake(t *testing.T) {
 	wantError(t, quietly(t, config.Home(t.TempDir()), "init", "--retention", "6m"), "minutes or months")
 	succeed(t, quietly(t, config.Home(t.TempDir()), "init", "--retention", "6m0s"))

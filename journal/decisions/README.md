@@ -105,7 +105,7 @@
 - [stalls-and-slow-links](stalls-and-slow-links.md): Stalls everywhere, and proposers on slow links
 - [standard-doors](standard-doors.md): Standard doors and packages
 - [starved](starved.md): A starved quorum on one machine
-- [stints](stints.md): A key on a second machine: stints, and no nonce in the chain
+- [stints](stints.md): A key on a second machine: stints, and a fence
 - [store](store.md): The kit's store
 - [tail](tail.md): What set the p99 of a bad day
 - [termination](termination.md): Why every height ends

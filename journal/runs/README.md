@@ -11,6 +11,7 @@
 - [changed-tests-after-35f00689](changed-tests-after-35f00689.md): A second reading of the changed tests
 - [changed-tests-after-5083a1bd](changed-tests-after-5083a1bd.md): The tests and promises that changed after 5083a1bd
 - [changed-tests](changed-tests.md): A second reading of every test that changed after be37683
+- [clients-and-books-scripts](clients-and-books-scripts.md): The scripts of the clients' and the books' finds, before and after
 - [cost-of-the-fixes-after-5083a1bd](cost-of-the-fixes-after-5083a1bd.md): What the fixes after 5083a1bd cost in speed
 - [eight-cores](eight-cores.md): 100 validators of eight cores
 - [every-file-of-a-home](every-file-of-a-home.md): Every file of a home, and every disk in turn
@@ -26,9 +27,12 @@
 - [other-systems](other-systems.md): Megablock beside Fabric-X and Cosmos at be37683
 - [returns-on-hundred-machines](returns-on-hundred-machines.md): Where a returning validator's time went, on 100 machines
 - [rush-again](rush-again.md): The door's workloads, after its late changes
+- [scripts-of-the-applications](scripts-of-the-applications.md): The scripts of the applications' finds, before and after
 - [seeds-after-be37683](seeds-after-be37683.md): Sweeps of the simulation before the second release
+- [seeds-after-the-fence](seeds-after-the-fence.md): New seeds, and the finds' scripts, after the fence
 - [speed-until-be37683](speed-until-be37683.md): Every timed run before the first release
 - [tests-at-35f00689](tests-at-35f00689.md): Tests at 35f00689, and of the fixes after it
+- [tests-at-720fe602](tests-at-720fe602.md): Tests at 720fe602, and of the fixes after it
 - [tests-of-the-fixes-after-5083a1bd](tests-of-the-fixes-after-5083a1bd.md): New tests of 5083a1bd, and tests of the fixes that followed
 - [with-shares](with-shares.md): One machine, with shares at the door
 - [withhold-and-power](withhold-and-power.md): Why `withhold` and `power` collapsed on 100 machines

@@ -7,4 +7,11 @@
 | 5083a1bd | 402, 372, 370 | 51.5, 50.2, 45.3 | 76.3, 74.1, 71.7 |
 | 35f00689 | 374, 374, 368 | 49.7, 46.7, 44.5 | 87.5, 82.1, 64.2 |
 
-The runs of one commit differ by more than the two commits do.
+A later series, by the same method, took the CPU of the whole run from the host:
+
+| Commit | p99 in ms | CPU in s | Yardstick |
+|---|---|---|---|
+| 5083a1bd | 414, 372, 378 | 723, 405, 397 | 65.5, 71.0, 68.5 |
+| 0d9660ae | 386, 372, 378 | 511, 395, 403 | 74.5, 66.2, 70.6 |
+
+The first run of each also compiled `trial`. In both series, the runs of one commit differ by more than the two commits do. This workload has no restart or overload, where the fixes cost most.

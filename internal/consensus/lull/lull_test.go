@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/engine/contract"
 )
@@ -119,6 +120,15 @@ func TestAHeightThatOnlySeemsQuickBeginsNoNewLullOnASlowNetwork(t *testing.T) {
 			if got := r.play(2, 2*time.Second) + r.play(3, 30*time.Second); got != "wwwww" {
 				t.Fatalf("the heights below %d are %s", r.round.Height, got)
 			}
+		}
+	})
+}
+
+func TestASlowNetworkOrdersWorkSoonAfterItsStart(t *testing.T) {
+	bug := knownbug.Expect(t, "where every height is slow, the first eight after a start order nothing")
+	synctest.Test(t, func(t *testing.T) {
+		if got := newRun(t, 0, 0).play(10, 30*time.Second); strings.Index(got, "w") > staleHeights+1 {
+			bug.Errorf("the heights are %s", got)
 		}
 	})
 }

@@ -35,6 +35,7 @@
 - [gateway-code-zero](gateway-code-zero.md): `broadcast_tx_sync` gave code 0 for a rejection
 - [gateway-confirmed-a-repeat](gateway-confirmed-a-repeat.md): `comet-rpc` confirmed a write that it never sent
 - [gateway-dated-a-rejection](gateway-dated-a-rejection.md): `comet-rpc` dated a rejected query at a height where it was untrue
+- [gateway-kept-a-rejection](gateway-kept-a-rejection.md): `comet-rpc` reported the rejection of bytes that had applied
 - [gateway-late-result](gateway-late-result.md): `comet-rpc` never learned a late result, and then called an applied payment failed
 - [gateway-reorders](gateway-reorders.md): `comet-rpc` reordered an account's transactions, and published those that then failed
 - [gateway-timeout-height](gateway-timeout-height.md): A payment applied long after its `timeoutHeight`

@@ -6,6 +6,8 @@
 - [application-denied-by-a-node-behind](application-denied-by-a-node-behind.md): A node that was behind said for good that an installed application did not exist
 - [cancelled-queries-pile-up](cancelled-queries-pile-up.md): A cancelled query freed its turn while the application went on with it
 - [connections-take-every-descriptor](connections-take-every-descriptor.md): Idle connections could take a node's last file descriptor
+- [copies-took-the-room-for-receipts](copies-took-the-room-for-receipts.md): Copies of one transaction took the room for receipts
+- [few-heights-behind-passed-for-current](few-heights-behind-passed-for-current.md): A node a few heights behind a slow chain passed for current
 - [follower-forgot-what-it-admitted](follower-forgot-what-it-admitted.md): A follower refused as backlog a bundle that it had itself admitted
 - [header-table-crash](header-table-crash.md): One connection could crash any node by resizing its header table
 - [late-work-cannot-be-dated](late-work-cannot-be-dated.md): A kept megablock could not be read once the height that ordered its work was pruned
@@ -22,4 +24,5 @@
 - [removed-origin-went-on](removed-origin-went-on.md): A page of a removed origin went on reading and submitting
 - [sent-replies-pile-up](sent-replies-pile-up.md): A flood of large replies took a node's memory without bound
 - [strangers-crowd-out-members](strangers-crowd-out-members.md): Strangers with many addresses could close a member's connections
+- [stream-open-for-40-seconds](stream-open-for-40-seconds.md): A stream of submissions stayed open for over 40 s
 - [tokens-were-guessed-freely](tokens-were-guessed-freely.md): A wrong token cost no more than any other call

@@ -17,6 +17,7 @@
 - [new-client-missed-a-lapse](new-client-missed-a-lapse.md): A new client never learnt that saved bytes had lapsed
 - [null-detail-ended-the-client](null-detail-ended-the-client.md): One reply of a node ended the client's process
 - [one-liar-ended-a-payment](one-liar-ended-a-payment.md): One node's word made the client give a payment up as unfunded
+- [one-node-forged-a-query](one-node-forged-a-query.md): One node could forge a named query, a dry run or an ABCI read
 - [one-node-shortened-a-history](one-node-shortened-a-history.md): One node could shorten a history, forge a row, or show a new client the past
 - [one-nodes-row](one-nodes-row.md): One node's row decided about references and keys
 - [one-url-stopped-every-client](one-url-stopped-every-client.md): One operator's malformed URL kept every client from starting
@@ -26,8 +27,11 @@
 - [searches-for-links-piled-up](searches-for-links-piled-up.md): A second of lies stalled a Go client's subscriptions for minutes
 - [signing-by-an-old-height](signing-by-an-old-height.md): A client could sign for heights that were pruned, and never learn the fate
 - [terms-waited-for-a-link-that-had-come](terms-waited-for-a-link-that-had-come.md): `Terms` went on waiting for a link that had come
+- [three-late-nodes-in-a-row](three-late-nodes-in-a-row.md): A read that drew three late nodes in a row took over 700 ms
 - [time-below-a-gap](time-below-a-gap.md): A time below an archive's gap was called pruned
+- [typescript-began-a-megablock-again](typescript-began-a-megablock-again.md): TypeScript began a large megablock again when a later page failed
 - [typescript-did-not-sign-anew](typescript-did-not-sign-anew.md): TypeScript did not sign anew after an expired receipt
+- [typescript-had-no-receipt-in-a-halt](typescript-had-no-receipt-in-a-halt.md): TypeScript got no receipt and no named height while the chain stood
 - [typescript-references-went-stale](typescript-references-went-stale.md): A paused validator made TypeScript's references stale
 - [typescript-sent-after-its-timeout](typescript-sent-after-its-timeout.md): TypeScript sent a payment long after its timeout
 - [typescript-sponsor-sealed](typescript-sponsor-sealed.md): A sponsor who used TypeScript sealed away its own money

@@ -12,8 +12,10 @@
 - [application-beside-its-node](application-beside-its-node.md): An application that was run by hand got other settings than from its node
 - [charge-left-out-a-row](charge-left-out-a-row.md): The charge that was shown left out the price of a row
 - [commands-replaced-keys](commands-replaced-keys.md): init, genesis and testnet could replace a key or a genesis
+- [corrected-config-was-not-seen](corrected-config-was-not-seen.md): `comet-rpc` and `statement` never saw a corrected config
 - [dev-deleted-keys](dev-deleted-keys.md): dev deleted keys that it had not made
 - [failed-init-could-not-be-repeated](failed-init-could-not-be-repeated.md): An init that had failed could not be repeated
+- [file-outlasted-the-year-9999](file-outlasted-the-year-9999.md): `--prepare --json` wrote a file, and then failed to print it
 - [floor-saved-at-exit](floor-saved-at-exit.md): A command read below what `history --follow` had shown
 - [gaps-in-never-and-slips](gaps-in-never-and-slips.md): Gaps in the fixes for "never" and for slips
 - [help-passed-for-a-payment](help-passed-for-a-payment.md): A value of `-h` passed for a payment
@@ -28,6 +30,7 @@
 - [indexer-quit-as-pruned](indexer-quit-as-pruned.md): The indexer exited as pruned while its archive restarted
 - [indexer-quit-at-a-failover](indexer-quit-at-a-failover.md): The only indexer blamed another at a failover
 - [init-on-a-full-disk](init-on-a-full-disk.md): An init that a full disk had interrupted could not be repeated
+- [install-of-a-missing-program](install-of-a-missing-program.md): `amend install` did not check that anyone has the program
 - [issuers-decimals](issuers-decimals.md): An asset with two decimals was shown 10,000 times too small
 - [joint-account-taken-for-a-key](joint-account-taken-for-a-key.md): `keys join` took an account of several keys for a key
 - [key-hid-a-policy](key-hid-a-policy.md): A key hid a policy of the same name
@@ -36,6 +39,7 @@
 - [never-without-evidence](never-without-evidence.md): Commands said "never" of payments that had applied, or could
 - [query-printed-another-value](query-printed-another-value.md): megablock query printed another value than an ABCI application had stored
 - [receipt-credited-a-copy](receipt-credited-a-copy.md): `receipt` exited with 0 for a rejected copy
+- [right-ledger-config-was-refused](right-ledger-config-was-refused.md): `amend` refused every right config of a ledger with assets
 - [seen-height-not-synced](seen-height-not-synced.md): A power loss could lower the height that the command had seen
 - [sign-only-used-a-replaced-key](sign-only-used-a-replaced-key.md): `--sign-only` signed with a key that had been replaced
 - [singles-only-taken-for-abci](singles-only-taken-for-abci.md): The command took every singles_only application for an ABCI one, and conform began below its rules

@@ -6,13 +6,14 @@
 - [damaged-proof-shows-another-height](damaged-proof-shows-another-height.md): A damaged proof of an equivocation showed another height
 - [damaged-record-passes-for-torn](damaged-record-passes-for-torn.md): A damaged record passed for a torn one, and an honest key signed twice
 - [dead-follower-halts-the-chain](dead-follower-halts-the-chain.md): A dead follower halted a chain whose validators all ran
+- [dropped-before-its-last-height](dropped-before-its-last-height.md): A validator that missed the last height of its keys never said that they had retired
 - [fail-back-signs-twice](fail-back-signs-twice.md): A validator that failed back from a spare machine signed twice
 - [failed-rounds-filled-the-disk](failed-rounds-filled-the-disk.md): While rounds kept failing, one faulty proposer could fill every validator's disk
 - [false-builder](false-builder.md): A proposer could name another validator as the builder of its megablock
 - [first-signature-forgotten](first-signature-forgotten.md): Damage to two files could hide a key's first signature
 - [fork-advises-emptying](fork-advises-emptying.md): A node on the other side of a fork advised emptying its data
 - [halts-looked-at-again](halts-looked-at-again.md): Halts and alarms that were looked at again, and stay
-- [halts-that-stay](halts-that-stay.md): Three halts of consensus that stay open
+- [halts-that-stay](halts-that-stay.md): Three halts of consensus, of which two stay
 - [hanging-signer-passes-for-voting](hanging-signer-passes-for-voting.md): A validator whose signer's disk hung said that it voted
 - [honest-opening-called-a-lie](honest-opening-called-a-lie.md): A late recovery called an honest validator a liar
 - [horcrux](horcrux.md): Restarting one Horcrux cosigner could stall a validator for good
@@ -22,8 +23,10 @@
 - [leaving-witness-not-awaited](leaving-witness-not-awaited.md): A rolled-back validator did not wait for a witness that was leaving
 - [lock-without-its-polka](lock-without-its-polka.md): A damaged justification left a lock that nothing could release
 - [lone-waiting-key-overwrites](lone-waiting-key-overwrites.md): One missing file made a start overwrite the consensus key
+- [lull-began-anew-on-a-slow-network](lull-began-anew-on-a-slow-network.md): On a slow network, the heights that order nothing began anew
 - [many-validators](many-validators.md): With 313 validators or more, every proposer panicked
 - [minority-does-not-stop-a-height](minority-does-not-stop-a-height.md): A height commits although an honest minority has another result
+- [move-to-a-wrong-address](move-to-a-wrong-address.md): A third that moved to wrong addresses halted the chain
 - [next-key-counts-itself](next-key-counts-itself.md): A key that was yet to start vouched to itself
 - [next-key-vouches](next-key-vouches.md): A key that was yet to start vouched for the one in force
 - [node-key-named-the-operator](node-key-named-the-operator.md): A thief of a node key could name the validator's operator
@@ -53,10 +56,12 @@
 - [short-book-bounds-an-abstention](short-book-bounds-an-abstention.md): A wiped validator fixed its abstention by a book that lacked a charter
 - [slow-clocks-stopped-the-time](slow-clocks-stopped-the-time.md): Slow clocks stopped the chain's time, so an expired payment applied
 - [slow-return-in-late-rounds](slow-return-in-late-rounds.md): A validator that restarted at the first height, with an application away, held up a chain that needed it
+- [small-validators-cost-minutes](small-validators-cost-minutes.md): Small validators that were down made a height take minutes
 - [stale-node-passes-for-current](stale-node-passes-for-current.md): A node passed off an ever older height as the newest
 - [stale-time-after-a-halt](stale-time-after-a-halt.md): As a halt ended, an expired file paid, and new payments were booked before the halt
 - [stall-seen-late-from-afar](stall-seen-late-from-afar.md): Behind a slow link, a stalled chain looked healthy for longer than promised
 - [three-ways-to-sign-twice](three-ways-to-sign-twice.md): Three narrow ways for an honest key to sign twice
+- [upgrade-after-going-back](upgrade-after-going-back.md): An upgrade after going back to an earlier release counted as a reboot
 - [vote-before-the-replay-is-synced](vote-before-the-replay-is-synced.md): A returning validator voted before it had synced what it replayed
 - [waits-that-never-grew](waits-that-never-grew.md): Round trips of 3 s halted consensus, because some waits never grew
 - [wiped-without-vouchers](wiped-without-vouchers.md): One validator that never vouched kept a wiped one out for good

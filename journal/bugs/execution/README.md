@@ -12,16 +12,21 @@
 - [dissent-was-lowered](dissent-was-lowered.md): A dissent could end below the height that had begun it
 - [dissenter-wrongly-made-to-vote](dissenter-wrongly-made-to-vote.md): The simulation demanded a vote of a dissenter that could not be shown right
 - [door-beside-a-hung-application](door-beside-a-hung-application.md): Beside a hung application, the door refused the wrong work, and a bundle ran after its end
+- [dry-run-forgot-the-price](dry-run-forgot-the-price.md): A dry run forgot the price
 - [dry-run-leaves-a-version](dry-run-leaves-a-version.md): A dry run whose reply was late or too large left a version in the application
 - [dry-run-of-two-heights](dry-run-of-two-heights.md): A dry run mixed two heights, saw pending references, and blamed a sound application
+- [early-vote-spoilt-the-history](early-vote-spoilt-the-history.md): An early vote for format 3 left a history that could not be replayed
 - [false-split](false-split.md): One faulty proposer could stage a split, to raise an alarm, keep bundles out or fill a disk
 - [floods-from-fresh-keys](floods-from-fresh-keys.md): Floods of bundles from fresh keys made honest ones expire, or be refused
+- [full-table-shut-out-operators](full-table-shut-out-operators.md): A full table of rows shut out operators with offline keys
 - [held-megablocks-weigh-too-little](held-megablocks-weigh-too-little.md): Megablocks that were held for a lagging application counted for a small part of what they kept
 - [holdings-were-used-up](holdings-were-used-up.md): A stranger could keep an issuer's further assets out of all other applications
 - [hung-application-kept-batches](hung-application-kept-batches.md): A hung application kept everybody's batches in memory
 - [idle-copy-without-the-rules](idle-copy-without-the-rules.md): An idle program that lacked the rules in force stayed current, and answered by its old ones
 - [late-bundles-filled-the-room](late-bundles-filled-the-room.md): Bundles that could never run shut their payer out
+- [lying-witness-named-a-transaction](lying-witness-named-a-transaction.md): One liar could have a dissent's alarm name the wrong transaction
 - [one-bundle-ended-any-node](one-bundle-ended-any-node.md): One unsigned bundle ended any node
+- [operator-overrode-the-council](operator-overrode-the-council.md): An operator that was being replaced overrode the council's new keys
 - [quarantine-halted-the-chain](quarantine-halted-the-chain.md): Quarantine did not let the other applications go on
 - [quarantined-bundle-left-no-evidence](quarantined-bundle-left-no-evidence.md): Under quarantine, a dispute over a bundle left no evidence and no line in the log
 - [query-by-later-rules](query-by-later-rules.md): After an upgrade, a named query at an earlier height was answered by the new rules
@@ -30,3 +35,4 @@
 - [snapshot-ended-a-dissent](snapshot-ended-a-dissent.md): A dissenter voted again without having got its height right
 - [split-without-an-alarm](split-without-an-alarm.md): A disagreement beside an absent validator raised no alarm
 - [twin-bundles](twin-bundles.md): A bundle got the result of its twin, which halted the chain or was certified
+- [votes-outlasted-their-operators](votes-outlasted-their-operators.md): Votes of operators who had been replaced passed a motion

@@ -45,17 +45,20 @@
 - [import-waits-for-a-passed-height](import-waits-for-a-passed-height.md): An import waits two minutes for a height that the only running copy has passed
 - [imports-without-end](imports-without-end.md): An application imported one snapshot after another, and never ran
 - [large-link-never-crosses-a-thin-line](large-link-never-crosses-a-thin-line.md): A large link never crossed a thin line
+- [leap-too-large-after-an-import](leap-too-large-after-an-import.md): The leap after the import of a large state was too large
 - [liar-chose-the-refusal](liar-chose-the-refusal.md): One liar could choose why a read was refused
 - [liar-spoiled-every-landmark](liar-spoiled-every-landmark.md): A liar could spoil every landmark, and keep an application from being restored
 - [links-not-asked-of-followers](links-not-asked-of-followers.md): After a change of validators, a recovery from a follower never went on
 - [listed-archive-forgotten](listed-archive-forgotten.md): Validators forgot a listed archive with their disks, or at an upgrade
 - [lookup-overtaken-by-a-sweep](lookup-overtaken-by-a-sweep.md): A lookup that a sweep overtook could call a settled transaction pending
+- [mended-loss-was-not-logged](mended-loss-was-not-logged.md): A loss that was mended at once was not logged
 - [new-disks-dropped-what-awaited-an-archive](new-disks-dropped-what-awaited-an-archive.md): Disks that were replaced in turn lost the history that awaited an archive
 - [no-snapshots-cost-a-validator](no-snapshots-cost-a-validator.md): One application without snapshots kept a validator that had been away from ever voting again
 - [one-peer-on-a-slow-link](one-peer-on-a-slow-link.md): A node with one honest peer on a slow link stayed behind for good
 - [passing-read-error-taken-for-damage](passing-read-error-taken-for-damage.md): An archive took a passing read error of its own for lost data, and skipped the states below its gap
 - [reads-below-a-leap](reads-below-a-leap.md): Reads of the last 60 heights were pruned after a leap
 - [receipts-called-pruned-in-a-backfill](receipts-called-pruned-in-a-backfill.md): Receipts were called pruned while the backfill fetched them
+- [record-too-long-to-fetch](record-too-long-to-fetch.md): A height's record could be too long for any node to fetch
 - [remedy-for-lost-data](remedy-for-lost-data.md): After a third had lost its data, the handbook's remedy could fail, and no node named the height
 - [replay-holds-many-cuts](replay-holds-many-cuts.md): A node that caught up could hold a full cut for every height that was on its way
 - [replies-on-a-thin-link](replies-on-a-thin-link.md): Over a thin link, large chunks and pages were given up just before they arrived
@@ -75,4 +78,5 @@
 - [stranded-node-starved-its-backfill](stranded-node-starved-its-backfill.md): The backfill of a node that was stranded below its halt height yielded for ever
 - [timer-gave-a-keeper-up](timer-gave-a-keeper-up.md): A timer or a missing link gave up the only keeper of older history
 - [two-peers-hid-a-pruning](two-peers-hid-a-pruning.md): Two faulty peers kept a node from ever believing that a height was pruned
+- [unreadable-index-failed-a-history](unreadable-index-failed-a-history.md): A history failed as `INTERNAL` over a file that could have been made again
 - [void-link-stays](void-link-stays.md): An amendment in void heights outlived `--void-above`

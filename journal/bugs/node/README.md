@@ -2,6 +2,8 @@
 
 <!-- Generated by journal/index. -->
 
+- [abandoned-socket-called-busy](abandoned-socket-called-busy.md): An application that was stopped as it started called its socket busy
+- [added-again-and-never-voted](added-again-and-never-voted.md): A validator that was removed and added again with its keys never voted
 - [application-from-another-release](application-from-another-release.md): A node restarted an application from another release
 - [archive-without-its-disk](archive-without-its-disk.md): An archive whose disk was not mounted began anew
 - [broken-log-ended-a-node](broken-log-ended-a-node.md): A node ended when the reader of its log did
@@ -17,6 +19,7 @@
 - [failed-start-kept-its-tables](failed-start-kept-its-tables.md): Each failed start of an archive's application took all free room and kept it
 - [failed-start-panicked](failed-start-panicked.md): A disk that failed during a start could cause a panic in place of a reason
 - [failed-sync-passed-for-done](failed-sync-passed-for-done.md): A sync that had failed could pass for done
+- [follower-never-renewed-its-pass](follower-never-renewed-its-pass.md): A follower never renewed its pass
 - [followers-served-strangers](followers-served-strangers.md): A private network's follower served strangers after a restore, or on one node's word
 - [followers-without-a-seat](followers-without-a-seat.md): Followers got no feed although there was room
 - [full-disk-outlasted-its-cause](full-disk-outlasted-its-cause.md): A node stayed down on a full disk although it could prune again
@@ -32,11 +35,13 @@
 - [halt-waits-for-an-import](halt-waits-for-an-import.md): At a chain's second upgrade, a node that had lost an application's data never halted
 - [hang-up-stopped-a-node](hang-up-stopped-a-node.md): SIGHUP stopped a node for good, even under nohup
 - [installed-application-was-not-retried](installed-application-was-not-retried.md): An application that could not be started at its installation stayed down
+- [links-were-asked-without-the-pass](links-were-asked-without-the-pass.md): A follower with a pass did not start if it had an address for an added validator
 - [moved-data-not-synced](moved-data-not-synced.md): A power loss soon after a move of the data destroyed the history
 - [orphans-as-process-one](orphans-as-process-one.md): As process 1 of a container, the node reaped no orphans
 - [outage-shut-an-open-follower](outage-shut-an-open-follower.md): In an outage, an open network's follower called everyone a stranger
 - [pass-outlived-its-member](pass-outlived-its-member.md): A removed member's follower read and submitted for 90 days
 - [reload-in-part](reload-in-part.md): A faulty configuration was applied in part, and a newly listed certificate stayed refused
+- [reopening-read-the-files-anew](reopening-read-the-files-anew.md): A correction of a config ended nodes, or kept them away
 - [reserve-ignored-await-archive](reserve-ignored-await-archive.md): After a full disk, turning `await_archive` off did not let the node start
 - [restart-trusts-the-page-cache](restart-trusts-the-page-cache.md): After a failed sync, a restart trusted the page cache
 - [rotation-cut-off-an-application](rotation-cut-off-an-application.md): A rotation cut a validator off from its application over TLS
