@@ -10,6 +10,7 @@
 - [bad-day](bad-day.md): What real machines said about the bad day
 - [changed-tests-after-35f00689](changed-tests-after-35f00689.md): A second reading of the changed tests
 - [changed-tests-after-5083a1bd](changed-tests-after-5083a1bd.md): The tests and promises that changed after 5083a1bd
+- [changed-tests-after-99a5c866](changed-tests-after-99a5c866.md): A third reading of the changed tests
 - [changed-tests](changed-tests.md): A second reading of every test that changed after be37683
 - [clients-and-books-scripts](clients-and-books-scripts.md): The scripts of the clients' and the books' finds, before and after
 - [cost-of-the-fixes-after-5083a1bd](cost-of-the-fixes-after-5083a1bd.md): What the fixes after 5083a1bd cost in speed
