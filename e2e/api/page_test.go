@@ -125,7 +125,7 @@ func TestThePageTellsTheTruthAboutAnABCIApplication(t *testing.T) {
 	mux := http.NewServeMux()
 	mux.Handle("/", proxyTo(v, nil))
 	mux.HandleFunc("/page/transactions/{code}", func(w http.ResponseWriter, r *http.Request) {
-		fmt.Fprintf(w, `{"state": "rejected", "height": 1, "code": %q}`, r.PathValue("code"))
+		fmt.Fprintf(w, `{"id": %[1]q, "state": "rejected", "height": 1, "code": %[1]q}`, r.PathValue("code"))
 	})
 	mux.HandleFunc("/flaky"+apiv1connect.NodeServiceQueryProcedure, func(w http.ResponseWriter, r *http.Request) {
 		if question, _ := io.ReadAll(r.Body); strings.Contains(string(question), "callText") { // The key is absent, and then the named query fails.
