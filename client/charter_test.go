@@ -93,7 +93,8 @@ func TestNoNodeCanHideOrForgeACharter(t *testing.T) {
 			n := amended(t)
 			n.corrupt(t, forge)
 			var setbacks []client.Setback
-			terms, err := n.client().Terms(t.Context(), client.ReadOptions{Route: fromFirst, Setback: func(s client.Setback) { setbacks = append(setbacks, s) }})
+			c := n.client(n.endpoints()...) // A client that is given its endpoints fetches no links by itself, before the liar is asked.
+			terms, err := c.Terms(t.Context(), client.ReadOptions{Route: fromFirst, Setback: func(s client.Setback) { setbacks = append(setbacks, s) }})
 			if err != nil || len(setbacks) != 1 || !errors.Is(setbacks[0].Err, client.ErrUnverifiable) {
 				t.Fatalf("got %v after %v", err, setbacks)
 			}

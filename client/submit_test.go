@@ -66,8 +66,8 @@ func (n *network) signLapse(ids ...[]byte) []byte {
 	return format.Lapse{Genesis: n.Genesis.Hash(), IDs: ids}.Sign(certificatetest.Key(0))
 }
 
-func (n *network) client() *client.Client {
-	c, err := client.New(client.Config{Genesis: n.Genesis, Retry: client.Retry{After: time.Minute}})
+func (n *network) client(endpoints ...client.Endpoint) *client.Client {
+	c, err := client.New(client.Config{Genesis: n.Genesis, Endpoints: endpoints, Retry: client.Retry{After: time.Minute}})
 	if err != nil {
 		n.t.Fatal(err)
 	}
@@ -78,6 +78,14 @@ func (n *network) client() *client.Client {
 		n.t.Fatal(err)
 	}
 	return c
+}
+
+// endpoints returns the validators', as the genesis gives them.
+func (n *network) endpoints() (all []client.Endpoint) {
+	for _, v := range n.Genesis.Validators {
+		all = append(all, client.Endpoint{URL: v.API})
+	}
+	return all
 }
 
 func (n *network) commitOffered(count int, plan apitest.Plan) {
