@@ -139,9 +139,9 @@ func TestThePageTellsTheTruthAboutAnABCIApplication(t *testing.T) {
 	t.Cleanup(proxy.Close)
 
 	p := openTab(t, browser, proxy.URL+"/#/transaction/abci_5")
-	p.see("#detail", "abci_5", "may have spent a fee or a sequence")
+	p.see("#detail", "(abci_5)", "may have spent a fee or a sequence")
 	p.evaluate(`location.hash = "#/transaction/abci_screened"`)
-	p.see("#detail", "abci_screened", "Nothing that it did was kept")
+	p.see("#detail", "(abci_screened)", "Nothing that it did was kept")
 	for _, key := range []string{"name", "0x6e616d65"} {
 		p.search("kv " + key)
 		p.see("#detail dl", key, "c2F0b3NoaQ==")
