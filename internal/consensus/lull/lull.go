@@ -22,6 +22,9 @@ const (
 	staleHeights = 3
 	// quickHeights in a row show that the network is not slow. Fewer can be one height's end and the next one's start.
 	quickHeights = 3
+	// slowPauses is what a pause counts for at least if it comes within the stale heights of the last, as when
+	// every height is slow. The wait is then eight times the least, which covers a height over the slowest links.
+	slowPauses = 4
 )
 
 // A watch knows which heights follow a pause. It is pure.
@@ -57,7 +60,9 @@ func (w *watch) note(height format.Height, now time.Time) {
 	if wait > w.least<<max(w.pauses-1, 0) {
 		through := w.height + staleHeights - 1
 		if through > w.through {
-			w.pauses++
+			if w.pauses++; w.pauses > 1 && w.height <= w.through {
+				w.pauses = max(w.pauses, slowPauses)
+			}
 		}
 		w.through, w.since, w.waited = through, now, true
 	}

@@ -125,10 +125,23 @@ func TestAHeightThatOnlySeemsQuickBeginsNoNewLullOnASlowNetwork(t *testing.T) {
 }
 
 func TestASlowNetworkOrdersWorkSoonAfterItsStart(t *testing.T) {
-	bug := knownbug.Expect(t, "where every height is slow, the first eight after a start order nothing")
+	bug := knownbug.Expect(t, "where every height is slow, the first five after a start order nothing")
 	synctest.Test(t, func(t *testing.T) {
 		if got := newRun(t, 0, 0).play(10, 30*time.Second); strings.Index(got, "w") > staleHeights+1 {
 			bug.Errorf("the heights are %s", got)
+		}
+	})
+}
+
+func TestTwoSlowHeightsInARowShowThatTheNetworkIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRun(t, 0, 0)
+		r.play(5, 20*time.Second)
+		if got := r.play(3, 20*time.Second) + r.play(3, 31*time.Second); got != "wwwwww" {
+			t.Errorf("the sixth height and the next are %s", got)
+		}
+		if got := r.play(1, time.Minute); got != "-" {
+			t.Error("a halt goes unnoticed")
 		}
 	})
 }

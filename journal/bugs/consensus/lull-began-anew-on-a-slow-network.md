@@ -8,6 +8,10 @@
 
 **Fix.** It forgets only after three quick heights in a row.
 
-**What stays.** The learning takes seven or eight heights after each start. In that test the first payment takes 120 to 170 s, and took 20 at 5083a1bd.
+That was not enough: the test failed again at 33f8abca. Doubling took seven or eight heights to pass 20 s, and a height of 31 s then counted as one more pause. So a pause within two heights of the last now raises the wait to 43 s at once. In eight runs the payment then took 80 s each time, where it had taken 120 to 170.
 
-**Test.** `TestAHeightThatOnlySeemsQuickBeginsNoNewLullOnASlowNetwork`, which failed before the fix.
+**Cost.** After two halts that are at most two heights apart, a third of up to 43 s goes unnoticed if it comes before three heights have been quick. The bound was 11 s.
+
+**What stays.** The first five heights after a start order nothing. At 5083a1bd the payment took 20 s.
+
+**Tests.** `TestAHeightThatOnlySeemsQuickBeginsNoNewLullOnASlowNetwork` and `TestTwoSlowHeightsInARowShowThatTheNetworkIsSlow`. Each failed before its fix.
