@@ -22,9 +22,10 @@ const (
 	staleHeights = 3
 	// quickHeights in a row show that the network is not slow. Fewer can be one height's end and the next one's start.
 	quickHeights = 3
-	// slowPauses is what a pause counts for at least if it comes within the stale heights of the last, as when
-	// every height is slow. The wait is then eight times the least, which covers a height over the slowest links.
-	slowPauses = 4
+	// slowHeights, which one halt cannot make, count for slowPauses at least. The wait is
+	// then eight times the least, which covers a height over the slowest links.
+	slowHeights = 3
+	slowPauses  = 4
 )
 
 // A watch knows which heights follow a pause. It is pure.
@@ -34,9 +35,11 @@ type watch struct {
 	// wait that counts as the next, or a network whose every height is slow would never order anything.
 	pauses int
 	quick  int // the latest heights that were no pause
+	slow   int // the heights that took over the least wait, since pauses was zero
 
 	height  format.Height // the highest that it was told of
-	since   time.Time     // when that was, or the last pause
+	began   time.Time     // when that was
+	since   time.Time     // the same, or the last pause
 	through format.Height // the last whose time may be stale
 	waited  bool          // for those heights; otherwise the node has only just started
 }
@@ -44,7 +47,7 @@ type watch struct {
 // note is told of each height that is being built or judged.
 func (w *watch) note(height format.Height, now time.Time) {
 	if w.since.IsZero() {
-		w.since, w.through = now, height+staleHeights-1
+		w.began, w.since, w.through = now, now, height+staleHeights-1
 	}
 	wait := now.Sub(w.since)
 	if height > w.height {
@@ -53,18 +56,22 @@ func (w *watch) note(height format.Height, now time.Time) {
 		}
 		// A proposer builds while the height below is open, so only the one before that is surely decided.
 		if w.quick >= quickHeights && w.height-1 > w.through {
-			w.pauses = 0
+			w.pauses, w.slow = 0, 0
 		}
-		w.height, w.since = height, now
+		if now.Sub(w.began) > w.least {
+			w.slow++
+		}
+		w.height, w.began, w.since = height, now, now
 	}
 	if wait > w.least<<max(w.pauses-1, 0) {
 		through := w.height + staleHeights - 1
 		if through > w.through {
-			if w.pauses++; w.pauses > 1 && w.height <= w.through {
-				w.pauses = max(w.pauses, slowPauses)
-			}
+			w.pauses++
 		}
 		w.through, w.since, w.waited = through, now, true
+	}
+	if w.slow >= slowHeights {
+		w.pauses = max(w.pauses, slowPauses)
 	}
 }
 

@@ -125,7 +125,7 @@ func TestAHeightThatOnlySeemsQuickBeginsNoNewLullOnASlowNetwork(t *testing.T) {
 }
 
 func TestASlowNetworkOrdersWorkSoonAfterItsStart(t *testing.T) {
-	bug := knownbug.Expect(t, "where every height is slow, the first five after a start order nothing")
+	bug := knownbug.Expect(t, "where every height is slow, the first six or seven after a start order nothing")
 	synctest.Test(t, func(t *testing.T) {
 		if got := newRun(t, 0, 0).play(10, 30*time.Second); strings.Index(got, "w") > staleHeights+1 {
 			bug.Errorf("the heights are %s", got)
@@ -133,15 +133,29 @@ func TestASlowNetworkOrdersWorkSoonAfterItsStart(t *testing.T) {
 	})
 }
 
-func TestTwoSlowHeightsInARowShowThatTheNetworkIsSlow(t *testing.T) {
+func TestThreeSlowHeightsShowThatTheNetworkIsSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRun(t, 0, 0)
-		r.play(5, 20*time.Second)
+		r.play(6, 20*time.Second)
 		if got := r.play(3, 20*time.Second) + r.play(3, 31*time.Second); got != "wwwwww" {
-			t.Errorf("the sixth height and the next are %s", got)
+			t.Errorf("the seventh height and the next are %s", got)
 		}
 		if got := r.play(1, time.Minute); got != "-" {
 			t.Error("a halt goes unnoticed")
+		}
+	})
+}
+
+// The guard is also asked during a halt, about the open height and about the one that is built ahead.
+func TestOneHaltDoesNotPassForASlowNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRun(t, 0, 0)
+		r.play(20, interval)
+		r.judge(r.round)
+		r.play(2, 8*time.Second)
+		r.play(3, interval)
+		if got := r.play(1, 12*time.Second); got != "-" {
+			t.Error("the next halt goes unnoticed")
 		}
 	})
 }

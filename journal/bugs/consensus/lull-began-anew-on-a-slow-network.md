@@ -8,10 +8,12 @@
 
 **Fix.** It forgets only after three quick heights in a row.
 
-That was not enough: the test failed again at 33f8abca. Doubling took seven or eight heights to pass 20 s, and a height of 31 s then counted as one more pause. So a pause within two heights of the last now raises the wait to 43 s at once. In eight runs the payment then took 80 s each time, where it had taken 120 to 170.
+That was not enough: the test failed again at 33f8abca. Doubling took seven or eight heights to pass 20 s, and a height of 31 s then counted as one more pause. So three slow heights now raise the wait to eight times the least, or 43 s. In eight runs the payment then took 100 to 125 s, where it had taken 120 to over 240.
 
-**Cost.** After two halts that are at most two heights apart, a third of up to 43 s goes unnoticed if it comes before three heights have been quick. The bound was 11 s.
+A first try raised it at a pause within two heights of the last. A model that read it showed that one halt could do that, so that the next went unnoticed.
 
-**What stays.** The first five heights after a start order nothing. At 5083a1bd the payment took 20 s.
+**Cost.** After two or three halts with under five quick heights between them, another of up to 43 s goes unnoticed. The bound was 22 s.
 
-**Tests.** `TestAHeightThatOnlySeemsQuickBeginsNoNewLullOnASlowNetwork` and `TestTwoSlowHeightsInARowShowThatTheNetworkIsSlow`. Each failed before its fix.
+**What stays.** The first six or seven heights after a start order nothing. At 5083a1bd the payment took 20 s.
+
+**Tests.** `TestAHeightThatOnlySeemsQuickBeginsNoNewLullOnASlowNetwork`, `TestThreeSlowHeightsShowThatTheNetworkIsSlow` and `TestOneHaltDoesNotPassForASlowNetwork`. Each failed before its fix.
