@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -15,7 +14,11 @@ import (
 // MaxHistoryEntries bounds [HistoryQuery.Limit].
 const MaxHistoryEntries = 200
 
-const defaultHistoryEntries = 20
+const (
+	defaultHistoryEntries = 20
+	// keptEmptyPages is how many readers can be between an empty page and the next at once.
+	keptEmptyPages = 1024
+)
 
 // A HistoryQuery asks for a page of the history of an account, an application or a reference.
 // [format.Tx.Subjects] says which transactions that has.
@@ -59,13 +62,13 @@ func (c *Client) history(ctx context.Context, q HistoryQuery, wait bool, o ReadO
 	if err := c.orient(ctx, o); err != nil {
 		return nil, err
 	}
+	// The page after an empty one comes from elsewhere, or one node could keep its reader paging for ever.
+	if source, ok := c.emptyPages.Get(q.Cursor); ok {
+		o.Route.Entry = c.router.allBut(source)
+	}
 	first := c.askHistory(q, wait, o)
 	r, err := ask(ctx, c, o, func(ctx context.Context, l *link) (reply[*HistoryPage], error) {
 		page, err := first(ctx, l)
-		// The next page comes from elsewhere, or one node could keep its reader paging for ever.
-		if err == nil && len(page.Entries) == 0 && !page.Done && len(c.links()) > 1 {
-			c.router.failed(l.index, false, time.Now())
-		}
 		return reply[*HistoryPage]{endpoint: l.index, result: page}, err
 	})
 	if err == nil {
@@ -73,6 +76,9 @@ func (c *Client) history(ctx context.Context, q HistoryQuery, wait bool, o ReadO
 	}
 	if err != nil {
 		return nil, err
+	}
+	if len(r.result.Entries) == 0 && !r.result.Done {
+		c.emptyPages.Add(r.result.Next, r.endpoint)
 	}
 	return r.result, nil
 }

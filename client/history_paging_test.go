@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
@@ -54,11 +55,14 @@ func TestThePageAfterAnEmptyOneComesFromAnotherNode(t *testing.T) {
 	}))
 	c := must.Get(client.New(client.Config{Genesis: chain.Genesis, Endpoints: []client.Endpoint{{URL: url}, {URL: node.URL}}}))
 	defer c.Close()
-	for found := false; !found; {
+	// The node's lies are not the reader's pages: it is also asked as a witness.
+	pages := 0
+	for found := false; !found; pages++ {
 		page := must.Get(c.History(t.Context(), q, client.ReadOptions{Route: fromFirst}))
 		found, q.Cursor = len(page.Entries) > 0, page.Next
+		time.Sleep(300 * time.Millisecond) // in which a probe would find the node sound
 	}
-	if pages := drip.lies.Load(); pages > heights/2 {
-		t.Errorf("it took %d empty pages from one node", pages)
+	if lies := drip.lies.Load(); pages > heights/2 || lies == 0 {
+		t.Errorf("the reader took %d pages, and one node gave %d empty ones", pages, lies)
 	}
 }
