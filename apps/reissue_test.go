@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/appkit/appkittest"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/slowtest"
 )
 
@@ -90,27 +90,30 @@ func churn(t *testing.T, network *appkittest.Network, first, count int) {
 	}
 }
 
-// startForgetful has invoices keep the references of 256 pages, and then only those that a payment may still name.
-func startForgetful(t *testing.T) *appkittest.Network {
+func startSmall(t *testing.T) *appkittest.Network {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	return startLimited(t, 4<<20)
 }
 
-func TestUnpaidReferencesStopGrowing(t *testing.T) {
-	network := startForgetful(t)
+func TestAReferenceThatIsGoneTakesAtMostTwelveBytes(t *testing.T) {
+	network := startSmall(t)
 	network.Play(t, `
 		dave: invoices issue 7 @bob 500 100000 0
 		dave: invoices waive @dave 7 500`)
-	churn(t, network, 0, 30_000)
-	var entries int
+	const count = 30_000
+	churn(t, network, 0, count)
+	var size int
 	for page := range uint64(4096) {
-		entries += len(network.Get("invoices", format.EncodeCall("unpaid", format.Uint(page)))) / 16
+		key := format.EncodeCall("gone", format.Uint(page))
+		if value := network.Get("invoices", key); value != nil {
+			size += appkit.RecordOverhead + len(key) + len(value)
+		}
 	}
-	if entries < 255*60 || entries > 255*64+500 {
-		t.Errorf("%d are remembered", entries)
+	if size < 8*count || size > 12*count {
+		t.Errorf("they take %d bytes", size)
 	}
-	// A payment may live as long as its invoice was to.
+	t.Log(size)
 	network.Play(t, "dave: invoices issue 7 @erin 500 60 0 => taken")
 }
 
@@ -127,12 +130,11 @@ func TestAReferenceOutlivesTheTransactionsThatAHaltKeptWaiting(t *testing.T) {
 }
 
 func TestAPaymentThatOutlivesItsInvoiceReachesNoNewOneAfterAnyNumberOfOthers(t *testing.T) {
-	network := startForgetful(t)
-	bug := knownbug.Expect(t, "a prepared payment that outlives its unpaid invoice reaches a new one with the same reference, once that is forgotten")
+	network := startSmall(t)
 	network.Play(t, "dave: invoices issue 7 @bob 500 60 0")
 	churn(t, network, 0, 20_000)
 	network.Send("dave", "invoices issue 7 @erin 500 60 0")
 	if network.Send("bob", "ledger withdraw USD 500", "invoices pay @dave 7 all").Status == format.Applied {
-		bug.Errorf("Bob has paid Erin's invoice")
+		t.Errorf("Bob has paid Erin's invoice")
 	}
 }

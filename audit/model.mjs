@@ -79,26 +79,23 @@ function enqueue(id, again) { // pushes, then pops twice
 const lapsed = (r) => r[0] > 0n && r[0] <= leg.now, after = (s) => (positive(s), fit(leg.now + s));
 const object = (...id) => { const r = find(OBJECT[leg.app], ...id); must(!lapsed(r), "not_found"); return r; };
 const payIn = (r, p) => { const n = usd(p); r[0] = 0n; return n; };
-function search(tree, creator, reference) { // among the retired or the unpaid IDs, whose entries are 32 hexadecimal digits
-  const mark = hex(H(unhex(creator.slice(1)), u64be(reference))).slice(0, 16), places = [];
+function search(tree, creator, reference) { // among the IDs that are retired or gone, whose entries are 32 or 16 hexadecimal digits
+  const mark = hex(H(unhex(creator.slice(1)), u64be(reference))).slice(0, 16), places = [], digits = tree === "gone" ? 16 : 32;
   for (let page = 1n, bits = BigInt("0x" + mark); ; page = 2n * page + (bits & 1n), bits >>= 1n) {
-    const entries = get(tree, page)?.[0].slice(2).match(/.{32}/g) ?? [];
-    const place = (at) => ({ page, store: (term) => put([tree, page], ["0x" + entries.toSpliced(at, 1, mark + hex(u64be(term))).join("")]) });
-    places.push(...entries.map((e, at) => ({ ...place(at), own: e.startsWith(mark), term: BigInt("0x" + e.slice(16)) })));
-    if (entries.length < 64) return { places, end: place(entries.length) };
+    const entries = get(tree, page)?.[0].slice(2).match(new RegExp(`.{${digits}}`, "g")) ?? [];
+    const place = (at) => ({ store: (term) => put([tree, page], ["0x" + entries.toSpliced(at, 1, mark + term).join("")]) });
+    places.push(...entries.map((e, at) => ({ ...place(at), own: e.startsWith(mark), term: BigInt("0x0" + e.slice(16)) })));
+    if (entries.length * digits < 2048) return { places, end: place(entries.length) };
   }
 }
-const retired = (...id) => search("retired", ...id).places.some((p) => p.own && leg.now < p.term) || search("unpaid", ...id).places.some((p) => p.own);
+const retired = (...id) => ["retired", "gone"].some((tree) => search(tree, ...id).places.some((p) => p.own && (leg.rules >= 3 || leg.now < p.term)));
 function remove(...id) {
-  const lapses = get(OBJECT[leg.app], ...id)[0], epoch = leg.height / 1024n, ages = 2n ** 34n;
+  const lapses = get(OBJECT[leg.app], ...id)[0];
   put([OBJECT[leg.app], ...id], null);
   if (leg.rules < 2) return;
-  if (leg.rules < 3 || !lapses) {
-    const { places, end } = search("retired", ...id);
-    return void (places.find((p) => p.term <= leg.now) ?? end).store(lapses ? leg.now + 1800n : 2n ** 64n - 1n);
-  }
-  const { places, end } = search("unpaid", ...id), stale = places.filter((p) => p.term / ages <= epoch && p.term % ages < leg.now).sort((a, b) => Number(a.term - b.term));
-  (end.page < 8192n ? end : stale[0] ?? end).store((epoch + 11n) * ages + min(max(leg.now + 1800n, lapses), ages - 1n)); // under the default limit
+  if (leg.rules >= 3) return void search("gone", ...id).end.store("");
+  const { places, end } = search("retired", ...id);
+  (places.find((p) => p.term <= leg.now) ?? end).store(hex(u64be(lapses ? leg.now + 1800n : 2n ** 64n - 1n)));
 }
 function create(reference, record) {
   const kind = OBJECT[leg.app], old = get(kind, leg.sender, reference);

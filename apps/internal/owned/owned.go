@@ -8,9 +8,8 @@
 // An object lapses at the time that its creator chose, and only if it has never
 // been paid into. Nothing that a stranger does brings that time nearer.
 //
-// From rules 2 on, an ID stays taken once its object is gone: for ever if that was paid into, and
-// otherwise for half an hour, or from rules 3 on for as long as there is room. So a payment, a bid or
-// a verdict that is under way reaches no other.
+// An ID stays taken for ever once its object is gone, so a payment, a bid or a verdict reaches no
+// other, however late it comes. Rules 2 free it after half an hour, unless the object was paid into.
 package owned
 
 import (
@@ -50,7 +49,7 @@ func NewTable[R any](noun string) Table[R] {
 
 // Schema returns the tables of the objects, of their queue, and of the IDs of those that are gone.
 func (t Table[R]) Schema() appkit.Schema {
-	return appkit.Schema{t.records, t.lapsing.Schema(), appkit.DeclaredSince(retiringRules, retired), appkit.DeclaredSince(rememberingRules, unpaid)}
+	return appkit.Schema{t.records, t.lapsing.Schema(), appkit.DeclaredSince(retiringRules, retired), appkit.DeclaredSince(rememberingRules, gone)}
 }
 
 // Fill stores the operator's standing objects.

@@ -13,8 +13,7 @@ import (
 const (
 	// retiringRules are the first under which the ID of an object that is gone stays taken.
 	retiringRules = 2
-	// unpaidSeconds is how long at least, if nobody has paid into it: thirty times a transaction's usual life. Such
-	// objects cost nothing to make, so to remember them for ever would fill the state.
+	// unpaidSeconds is how long under those, if nobody has paid into it: thirty times a transaction's usual life.
 	unpaidSeconds = 1800
 
 	entryBytes = 16 // an ID's fingerprint, and the time at which it is free
@@ -43,11 +42,11 @@ func path(leg *appkit.Leg, tree *appkit.Table[uint64, []byte], bits uint64) iter
 
 func holds(leg *appkit.Leg, entry []byte) bool { return leg.Now < binary.BigEndian.Uint64(entry[8:]) }
 
-// find returns the entries of a tree that have a fingerprint.
-func find(leg *appkit.Leg, tree *appkit.Table[uint64, []byte], fingerprint uint64) iter.Seq[[]byte] {
+// find returns the entries of a tree that have a fingerprint. Each has width bytes.
+func find(leg *appkit.Leg, tree *appkit.Table[uint64, []byte], width int, fingerprint uint64) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for _, page := range path(leg, tree, fingerprint) {
-			for entry := range slices.Chunk(page, entryBytes) {
+			for entry := range slices.Chunk(page, width) {
 				if binary.BigEndian.Uint64(entry) == fingerprint && !yield(entry) {
 					return
 				}
@@ -58,28 +57,25 @@ func find(leg *appkit.Leg, tree *appkit.Table[uint64, []byte], fingerprint uint6
 
 func isRetired(leg *appkit.Leg, id ID) bool {
 	fingerprint := id.fingerprint()
-	for entry := range find(leg, retired, fingerprint) {
+	if leg.Rules >= rememberingRules {
+		return isRemembered(leg, fingerprint)
+	}
+	for entry := range find(leg, retired, entryBytes, fingerprint) {
 		if holds(leg, entry) {
 			return true
 		}
 	}
-	return leg.Rules >= rememberingRules && isRemembered(leg, fingerprint)
-}
-
-// store puts an entry at a place in a page, which may be its end.
-func store(leg *appkit.Leg, tree *appkit.Table[uint64, []byte], number uint64, page []byte, at int, fingerprint, term uint64) {
-	entry := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, fingerprint), term)
-	tree.Set(leg, number, slices.Concat(page[:at], entry, page[min(at+entryBytes, len(page)):]))
+	return false
 }
 
 // retire takes the time at which the object was to lapse.
 func retire(leg *appkit.Leg, id ID, lapses uint64) {
 	fingerprint, until := id.fingerprint(), leg.Now+unpaidSeconds
-	if lapses == Never {
-		until = math.MaxUint64
-	} else if leg.Rules >= rememberingRules {
-		remember(leg, fingerprint, max(until, lapses))
+	if leg.Rules >= rememberingRules {
+		remember(leg, fingerprint)
 		return
+	} else if lapses == Never {
+		until = math.MaxUint64
 	}
 	for number, page := range path(leg, retired, fingerprint) {
 		at := 0
@@ -87,7 +83,8 @@ func retire(leg *appkit.Leg, id ID, lapses uint64) {
 			at += entryBytes
 		}
 		if at < pageBytes {
-			store(leg, retired, number, page, at, fingerprint, until)
+			entry := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, fingerprint), until)
+			retired.Set(leg, number, slices.Concat(page[:at], entry, page[min(at+entryBytes, len(page)):]))
 			return
 		}
 	}

@@ -20,35 +20,26 @@
 
 ## Rules 3
 
-Rules 2 left three ways to the same wrong answer.
+Rules 2 left three ways to the same wrong answer: a prepared file lives for days, a transaction outlasts a halt of half an hour, and an invoice that was waived early was forgotten before it was to lapse.
 
-| Way | Under rules 3 |
-|---|---|
-| A prepared file lives three days, and the reference was free after half an hour even in an empty state. | Nothing is forgotten until such references take a sixteenth of the limit. Then the oldest on a path goes. |
-| A transaction lives for heights. After a halt of half an hour, an ordinary one could meet a new invoice. | A reference also stays for over 10,000 heights, the largest window. |
-| An invoice that was waived early was forgotten before a payment that expired with it. | It stays at least until it was to lapse. |
+**The first attempt** remembered unpaid references until they took a sixteenth of the limit, and then forgot the oldest. It was never released. After some 300,000 others, a prepared payment still reached a new invoice.
 
-A simulation of the tree with 65,472 places and 400,000 references forgot none before 49,114 later ones, and half after 65,122. The default limit has eight times those places.
+**Something has to be refused.** Offers lapse without end, and the state is bounded. So two histories with different sets of lapsed references lead to one state, and some reference r is in the first and not the second.
+In both, the seller now issues r, and the same bytes arrive to pay it. The application must answer both alike: it pays the wrong invoice in the first, or refuses a fresh reference or its payment in the second.
+
+**Fix.** Nothing is forgotten. What gets refused is a new object in a full state, as `full`, which the documents have always allowed and a motion mends. No file or program breaks.
+That gives strangers nothing new, since an offer may already last for ever and takes thirty times the room. And paid objects were always remembered for good, so a real business's state grows less than under rules 2.
 
 | Rejected | Why |
 |---|---|
-| Refuse a payment that was signed before the invoice was made | Nothing signed says when. `not_before` is zero by default, and otherwise lies ahead. `not_after` may be any time. |
+| Refuse a payment that was signed before the invoice was made | Nothing signed says when. `not_before` is zero by default, and otherwise lies ahead. |
+| Refuse a prepared payment whose `not_after` is beyond its object's end | It mends nothing: the old file may well expire before the new invoice does. |
 | Refuse a prepared payment unless it names its invoice's time | It would refuse every prepared payment of a program that follows the earlier documents. |
 | Do that only where a filter of forgotten references has a hit | Offers are free, so strangers could fill the filter, and have those payments refused for good. |
 | Keep each seller's lowest and highest | Sellers are unbounded too, and random references would soon all lie between. |
 
-**Cost.** Up to a sixteenth of the limit is never given back, which is 8 MiB and 1 MiB of overhead by default. A creation reads up to 14 pages more. Each of the three applications needs a motion.
-
-## Still open
-
-What remains is a prepared payment that outlives its unpaid object, whose creator uses the reference again after the application has forgotten it.
-
-Offers lapse without end, and the state is bounded. So two histories with different sets of lapsed references lead to one state, and some reference r is in the first and not the second.
-In both, the seller now issues r, and the same bytes arrive to pay it. In the first they were signed for the old invoice, and in the second for this one: a file may have any `not_after`, and names only the ID.
-The application must answer both alike. It pays the wrong invoice in the first, or refuses a fresh reference or its payment in the second. The documents promise both of those, and since offers are free, anyone could bring such refusals about for good.
-So a fix must refuse something that works today. One is left to try: the node tells the application a prepared payment's `not_after`, and later rules refuse one that outlives its object, unless it names that object's time. That breaks such files of existing programs, and was not built.
-A payer has an exact remedy, which rules 2 did not keep: a `not_after` no later than the object's `lapses`.
+**Cost.** The state of these three no longer stops growing. 30,000 references took 276,422 bytes, or 9.2 each, so some 14 million fill the default limit. Where 600 offers lapse a second, that is under seven hours, and `max_growth` must be raised by 20 MB for each further hour.
+A creation reads one page more for each doubling. Each of the three applications needs a motion. What rules 2 have forgotten before it stays forgotten.
 
 **Tests.** `TestAPaymentForASettledInvoiceReachesNoNewOne`, `TestTheReferenceOfALapsedObjectStaysTaken`, `TestRetiredReferencesStopGrowing`, `TestRules1KeepTheResultsOfVersion2`.
-For rules 3: `TestAVeryLatePaymentForALapsedInvoiceReachesNoNewOne`, `TestAReferenceOutlivesTheTransactionsThatAHaltKeptWaiting`, `TestUnpaidReferencesStopGrowing`, `TestRules2KeepTheResultsOfVersion3`.
-`TestAPaymentThatOutlivesItsInvoiceReachesNoNewOneAfterAnyNumberOfOthers` shows the rest, and is expected to fail.
+For rules 3: `TestAPaymentThatOutlivesItsInvoiceReachesNoNewOneAfterAnyNumberOfOthers`, which was marked as failing, `TestAVeryLatePaymentForALapsedInvoiceReachesNoNewOne`, `TestAReferenceOutlivesTheTransactionsThatAHaltKeptWaiting`, `TestAReferenceThatIsGoneTakesAtMostTwelveBytes`, `TestRules2KeepTheResultsOfVersion3`.

@@ -6,7 +6,6 @@ import (
 	"math"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/genesis"
 )
 
 // A queue is the keys "queue" and "queued".
@@ -60,7 +59,7 @@ type owned[R any] struct {
 	*table[ownedID, ownedRecord[R]]
 	queue   queue[ownedID]
 	retired *table[uint64, retiredPage]
-	unpaid  *table[uint64, retiredPage]
+	gone    *table[uint64, retiredPage]
 }
 
 type retiredPage struct{ Entries blob }
@@ -70,6 +69,8 @@ func noPage(uint64) (none retiredPage, _ bool) { return none, false }
 // A blob is any number of bytes.
 type blob string
 
+func (b blob) number() uint64 { return binary.BigEndian.Uint64([]byte(b)) }
+
 // A place is where an entry is, or would be appended.
 type place struct {
 	page uint64
@@ -77,13 +78,13 @@ type place struct {
 }
 
 // search returns the first place on an ID's path whose entry is wanted, or else the first that has none, and the ID's fingerprint.
-func search(tree *table[uint64, retiredPage], id ownedID, wanted func(p place, own bool, term uint64) bool) (p place, mark blob, found bool) {
+func search(tree *table[uint64, retiredPage], width int, id ownedID, wanted func(own bool, term blob) bool) (p place, mark blob, found bool) {
 	sum := sha256.Sum256(binary.BigEndian.AppendUint64(id.Creator[:], id.Reference))
 	p.page, mark = 1, blob(sum[:8])
 	for bit := 0; ; bit++ {
 		entries := tree.get(p.page).Entries
-		for p.at = 0; p.at < 1024; p.at += 16 {
-			if p.at == len(entries) || wanted(p, entries[p.at:p.at+8] == mark, binary.BigEndian.Uint64([]byte(entries[p.at+8:p.at+16]))) {
+		for p.at = 0; p.at < 1024; p.at += width {
+			if p.at == len(entries) || wanted(entries[p.at:p.at+8] == mark, entries[p.at+8:p.at+width]) {
 				return p, mark, p.at < len(entries)
 			}
 		}
@@ -91,9 +92,9 @@ func search(tree *table[uint64, retiredPage], id ownedID, wanted func(p place, o
 	}
 }
 
-func (p place) put(tree *table[uint64, retiredPage], mark blob, term uint64) {
+func (p place) put(tree *table[uint64, retiredPage], entry blob) {
 	old := tree.get(p.page).Entries
-	tree.set(p.page, retiredPage{old[:p.at] + mark + blob(binary.BigEndian.AppendUint64(nil, term)) + old[min(p.at+16, len(old)):]})
+	tree.set(p.page, retiredPage{old[:p.at] + entry + old[min(p.at+len(entry), len(old)):]})
 }
 
 // end deletes an object, and from rules 2 on retires its ID.
@@ -103,28 +104,13 @@ func (o owned[R]) end(l *leg, id ownedID) {
 		until = math.MaxUint64
 	}
 	switch o.delete(id); {
-	case o.app.rules >= 3 && lapses != 0:
-		o.remember(l, id, min(max(until, lapses), 1<<34-1))
+	case o.app.rules >= 3:
+		p, mark, _ := search(o.gone, 8, id, func(bool, blob) bool { return false })
+		p.put(o.gone, mark)
 	case o.app.rules >= 2:
-		p, mark, _ := search(o.retired, id, func(_ place, _ bool, until uint64) bool { return until <= l.now })
-		p.put(o.retired, mark, until)
+		p, mark, _ := search(o.retired, 16, id, func(_ bool, until blob) bool { return until.number() <= l.now })
+		p.put(o.retired, mark+blob(binary.BigEndian.AppendUint64(nil, until)))
 	}
-}
-
-// remember goes by the default limit, as the whole model does.
-func (o owned[R]) remember(l *leg, id ownedID, until uint64) {
-	var stale place
-	least := uint64(math.MaxUint64)
-	p, mark, _ := search(o.unpaid, id, func(p place, _ bool, term uint64) bool {
-		if term>>34 <= l.height/1024 && term%(1<<34) < l.now && term < least {
-			stale, least = p, term
-		}
-		return false
-	})
-	if stale.page != 0 && p.page >= genesis.DefaultMaxGrowth/16384 {
-		p = stale
-	}
-	p.put(o.unpaid, mark, (l.height/1024+11)<<34|until)
 }
 
 // newOwned returns a table in which the operator's objects 0 to 1023 start as
@@ -138,7 +124,7 @@ func newOwned[R any](app *application, name string, first R, worth func(R) Amoun
 		queue: newQueue[ownedID](app),
 
 		retired: newTable(app, "retired", noPage, nil),
-		unpaid:  newTable(app, "unpaid", noPage, nil),
+		gone:    newTable(app, "gone", noPage, nil),
 	}
 }
 
@@ -147,9 +133,9 @@ func (o owned[R]) create(l *leg, lapses uint64, object R) {
 	id := ownedID{l.sender, l.uint(0)}
 	old, recorded := o.lookup(id)
 	require(!recorded || old.hasLapsed(l.now), "taken")
-	_, _, retired := search(o.retired, id, func(_ place, own bool, until uint64) bool { return own && l.now < until })
-	_, _, unpaid := search(o.unpaid, id, func(_ place, own bool, _ uint64) bool { return own })
-	require(o.app.rules < 2 || !recorded && !retired && !unpaid, "taken")
+	_, _, retired := search(o.retired, 16, id, func(own bool, until blob) bool { return own && (o.app.rules >= 3 || l.now < until.number()) })
+	_, _, gone := search(o.gone, 8, id, func(own bool, _ blob) bool { return own })
+	require(o.app.rules < 2 || !recorded && !retired && !gone, "taken")
 	o.set(id, ownedRecord[R]{lapses, object})
 	if recorded || lapses == 0 {
 		return

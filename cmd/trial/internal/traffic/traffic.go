@@ -9,7 +9,7 @@
 //     come in opposite pairs of equal weight, so balances and prices wander
 //     rather than drift.
 //   - It uses only what is open to any sender, on objects that stand from genesis.
-//   - What it creates lapses, so the state stays bounded.
+//   - What it creates lapses, and leaves only the ten bytes of its reference.
 package traffic
 
 import (
