@@ -70,6 +70,24 @@ func TestAMistypedCouncilEndsNoGovernance(t *testing.T) {
 	})
 }
 
+// The old council is still in force at that height. It would undo the acceptance, or leave a nominee who takes the place back.
+func TestACouncilNamesNoSuccessorOnceOneHasAccepted(t *testing.T) {
+	for _, named := range []format.Address{account(1), account(3), {}} {
+		g, accept := adopted(t, 1), leg("accept")
+		g.enact(leg("set", "format", 3))
+		g.enact(leg("set", "council", account(1)))
+		g.want("", g.sign(keyOf(1), accept))
+		g.skip(genesis.Notice)
+		g.want("", g.sign(keyOf(1), leg("set", "council", account(2))))
+		g.skip(genesis.Notice)
+		codes := g.order(g.sign(keyOf(2), accept), g.sign(keyOf(1), leg("set", "council", named)))
+		g.skip(genesis.Notice)
+		if c := g.Charter(); !slices.Equal(codes, []string{"", format.CodeUnauthorized}) || c.Council != account(2) || c.Nominee != (format.Address{}) {
+			t.Errorf("naming %s gives %q, the council %s and the nominee %s", named, codes, c.Council, c.Nominee)
+		}
+	}
+}
+
 func TestANomineeGovernsOnceItHasAccepted(t *testing.T) {
 	g, accept, grant := adopted(t, 1), leg("accept"), leg("grant", account(9), 0, 1, 16)
 	g.want(format.CodeBadCall, g.sign(keyOf(1), accept))

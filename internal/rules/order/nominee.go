@@ -10,6 +10,8 @@ import (
 func (t *sitting) nominate(c *genesis.Charter, account format.Address) (f fault) {
 	named := c.Roster.Sum(func(slot int) bool { return c.Operators[slot].Key != format.Address{} })
 	switch {
+	case c.Council != t.newest.Council:
+		f = reject(format.CodeUnauthorized, "the council has been handed over at this height")
 	case account == c.Council:
 		c.Nominee = format.Address{}
 	case account != format.Address{}:
