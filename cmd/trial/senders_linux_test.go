@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
+	"flag"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -42,36 +43,59 @@ func TestNoSenderStopsTheChain(t *testing.T) {
 	for _, powers := range [][]int64{{1, 1, 1, 1}, {4, 3, 2, 1}} {
 		t.Run(fmt.Sprint(powers), func(t *testing.T) {
 			t.Parallel()
-			networks <- struct{}{}
-			defer func() { <-networks }()
-			p := &part{clients: true, shares: 1, validators: []int{0, 1, 2, 3}}
-			p.keep, p.overrides.Rate, p.overrides.Accounts = t.TempDir(), new(200.0), new(2000)
-			h := &hostile{t: t, done: make(chan struct{}), others: map[format.ID]bool{}}
-			p.tamper = func(w record.Witness, config check.Config) record.Witness {
-				h.Witness, h.genesis, h.key = w, config.Genesis, p.accounts.Key(len(config.Accounts)-1)
-				return h
-			}
-			if err := p.read("../../workloads/smoke.json"); err != nil {
-				t.Fatal(err)
-			}
-			p.workload.ExactPowers, p.workload.Phases[0].MinHeights = powers, 2*quietHeights
-			r, err := report.Judge(p.run(t.Context(), t.Output()))
-			if err != nil {
-				t.Fatal(err)
-			}
-			bug{}.judge(t, r)
-			// A starved machine lengthens waits by itself. TestHostileBundlesMakeNoOtherWait counts them in fake time.
-			if h.delays && len(r.NotRun) == 0 {
-				t.Error("the hostile sender has made others' bundles wait")
-			}
-			kept := os.DirFS(p.keep)
-			for _, name := range must.Get(fs.Glob(kept, "*/node.log")) {
-				if line := signOfHarm.Find(must.Get(fs.ReadFile(kept, name))); line != nil {
-					t.Errorf("%s has: %s", name, line)
-				}
-			}
+			besideSender(t, powers, false)
 		})
 	}
+}
+
+var fullTraffic = flag.Bool("full-traffic", false, "have the hostile sender meet smoke.json at its own rate, which takes a quiet machine")
+
+// The second run has the same traffic and crash, and nobody hostile.
+func TestOthersWaitNoLongerThanWithoutTheHostileSender(t *testing.T) {
+	if !*fullTraffic {
+		t.Skip("it needs -full-traffic")
+	}
+	for _, powers := range [][]int64{{1, 1, 1, 1}, {4, 3, 2, 1}} {
+		with, without := besideSender(t, powers, false).waits, besideSender(t, powers, true).waits
+		t.Logf("powers %v: bundles by the heights that they waited: %v beside it, and %v without", powers, with, without)
+		if len(with) > len(without) {
+			t.Errorf("powers %v: the longest wait is longer", powers)
+		}
+	}
+}
+
+func besideSender(t *testing.T, powers []int64, idle bool) *hostile {
+	networks <- struct{}{}
+	defer func() { <-networks }()
+	p := &part{clients: true, shares: 1, validators: []int{0, 1, 2, 3}}
+	if p.keep = t.TempDir(); !*fullTraffic {
+		p.overrides.Rate, p.overrides.Accounts = new(200.0), new(2000)
+	}
+	h := &hostile{t: t, idle: idle, done: make(chan struct{}), others: map[format.ID]bool{}}
+	p.tamper = func(w record.Witness, config check.Config) record.Witness {
+		h.Witness, h.genesis, h.key = w, config.Genesis, p.accounts.Key(len(config.Accounts)-1)
+		return h
+	}
+	if err := p.read("../../workloads/smoke.json"); err != nil {
+		t.Fatal(err)
+	}
+	p.workload.ExactPowers, p.workload.Phases[0].MinHeights = powers, 2*quietHeights
+	r, err := report.Judge(p.run(t.Context(), t.Output()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	bug{}.judge(t, r)
+	// A starved machine lengthens waits by itself. TestHostileBundlesMakeNoOtherWait counts them in fake time.
+	if h.delays && len(r.NotRun) == 0 {
+		t.Error("the hostile sender has made others' bundles wait")
+	}
+	kept := os.DirFS(p.keep)
+	for _, name := range must.Get(fs.Glob(kept, "*/node.log")) {
+		if line := signOfHarm.Find(must.Get(fs.ReadFile(kept, name))); line != nil {
+			t.Errorf("%s has: %s", name, line)
+		}
+	}
+	return h
 }
 
 // A hostile sender stands between a trial's clients and their witness, which it also tells what it sends itself.
@@ -82,10 +106,12 @@ type hostile struct {
 	key     ed25519.PrivateKey
 	nodes   []apiv1connect.NodeServiceClient
 	salt    uint64
+	idle    bool // it sends nothing
 
 	done   chan struct{}
 	from   format.Height // the last before it began
 	delays bool          // see [hostile.compareWaits]
+	waits  []int         // how many of the clients' bundles since then have waited each number of heights
 
 	mu     sync.Mutex
 	others map[format.ID]bool // the clients' bundles
@@ -149,6 +175,9 @@ func (h *hostile) passed(ctx context.Context, below format.Height) (height forma
 func (h *hostile) attack(ctx context.Context) {
 	h.from = h.passed(ctx, h.passed(ctx, 0)+quietHeights)
 	height := h.from
+	if h.idle {
+		return
+	}
 	for step, first := range oddity.Names() {
 		draft := func(legs ...format.Leg) format.Draft {
 			h.salt++
@@ -248,6 +277,10 @@ func (h *hostile) compareWaits(ctx context.Context) {
 		return
 	}
 	slices.Sort(attacked)
+	h.waits = make([]int, slices.Max(attacked)+1)
+	for _, waited := range attacked {
+		h.waits[waited]++
+	}
 	usual := attacked[len(attacked)/2]
 	h.t.Logf("%d bundles waited up to %d heights before the attack; %d beside it usually %d, and up to %d", len(quiet), slices.Max(quiet), len(attacked), usual, slices.Max(attacked))
 	h.delays = usual > slices.Max(quiet)
