@@ -7,13 +7,13 @@ import (
 	"crypto/subtle"
 	"crypto/tls"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/door"
-	relaypass "tidewater.example/megablock/internal/relay/pass"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
@@ -128,15 +128,8 @@ func (s *Server) SetAudience(a Audience) {
 // ServesAnyone reports whether strangers are served.
 func (s *Server) ServesAnyone() bool { return s.members.Load().strangers == Served }
 
-// HasMember reports whether a member is listed under the name that a pass gives it.
-func (s *Server) HasMember(name string) bool {
-	for listed := range s.members.Load().hosts {
-		if relaypass.Name(listed) == name {
-			return true
-		}
-	}
-	return false
-}
+// Members returns the names of those who are listed.
+func (s *Server) Members() []string { return slices.Collect(maps.Keys(s.members.Load().hosts)) }
 
 // owner returns the pass of the credential that was presented, or nil. It takes as long whichever matches.
 func owner(credentials []credential, presented []byte) (p *pass) {

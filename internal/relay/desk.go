@@ -131,10 +131,14 @@ func (d *desk) seated(now time.Time) (passes []*pass.Pass) {
 	return passes
 }
 
-// A mark stands for a follower's key among a few hundred.
+// A mark stands for a follower's key among a few hundred, or for a member in a [roll].
 type mark uint64
 
 func markOf(key format.Address) mark { return mark(binary.BigEndian.Uint64(key[:])) }
+
+func (m mark) append(b []byte) []byte { return codec.AppendUint(b, m) }
+
+func readMark(r *codec.Reader) mark { return mark(r.Uint()) }
 
 // An offer is the answer to a follower that asks for a seat, or renews one.
 type offer struct {
@@ -151,14 +155,14 @@ func (o offer) isBelow(follower format.Address) bool {
 
 func (o offer) encode() []byte {
 	b := codec.AppendUint(codec.AppendBool(nil, o.seated), o.height)
-	b = codec.AppendList(b, o.above, func(m mark, b []byte) []byte { return codec.AppendUint(b, m) })
+	b = codec.AppendList(b, o.above, mark.append)
 	return codec.AppendList(b, o.referrals, func(p, b []byte) []byte { return codec.AppendBytes(b, p) })
 }
 
 func readOffer(r *codec.Reader) offer {
 	return offer{
 		seated: r.Bool(), height: format.Height(r.Uint()),
-		above:     codec.List(r, maxAbove, 1, "followers", func(r *codec.Reader) mark { return mark(r.Uint()) }),
+		above:     codec.List(r, maxAbove, 1, "followers", readMark),
 		referrals: codec.List(r, followerSeats, 1, "referrals", func(r *codec.Reader) []byte { return r.Bytes(pass.MaxBytes, "pass") }),
 	}
 }

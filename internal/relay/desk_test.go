@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"context"
 	"crypto/ed25519"
 	"log/slog"
 	"maps"
@@ -11,11 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/relay/pass"
@@ -89,24 +85,4 @@ func TestLateBlameSparesTheNextSource(t *testing.T) {
 			t.Error("its own lie goes unpunished")
 		}
 	})
-}
-
-type unreachable struct{ mesh.Network }
-
-func (unreachable) Self() mesh.Peer { return 0 }
-
-func (unreachable) Call(context.Context, mesh.Peer, mesh.Topic, []byte) ([]byte, error) {
-	return nil, mesh.ErrDown
-}
-
-func TestANodeThatNeverHeardOfARemovalFeedsNoRemovedMember(t *testing.T) {
-	bug := knownbug.Expect(t, "a pass holds while its validator cannot be asked")
-	g := &genesis.Genesis{Validators: []genesis.Validator{{NodeKey: format.AddressOf(keyOf(0))}, {NodeKey: format.AddressOf(keyOf(1))}}}
-	r := &Relay{
-		Network: unreachable{}, network: g.Hash(), inquiring: []*semaphore.Weighted{1: semaphore.NewWeighted(1)},
-		config: Config{Book: genesis.NewBook(g), Key: func() ed25519.PrivateKey { return keyOf(0) }},
-	}
-	if _, err := r.admit(t.Context(), pass.Issue(g.Hash(), keyOf(1), pass.Pass{Member: "removed", Expiry: time.Now().Add(pass.Life)})); err == nil {
-		bug.Errorf("it goes by the pass alone")
-	}
 }

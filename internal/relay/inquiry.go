@@ -18,6 +18,7 @@ import (
 
 // Only its sponsor knows whether a pass's member is still one. So a node that feeds a follower sends an inquiry,
 // which is a nonce and the pass, by way of its own sources. The sponsor signs its answer together with that.
+// If it is silent, the validator on the way answers by the sponsor's last [roll]. Without any answer, nobody is admitted.
 const (
 	// inquireEvery is how often it does, and inquiryTimeout how long it waits. A newcomer waits longer than that.
 	inquireEvery, inquiryTimeout = 5 * time.Second, askTimeout / 2
@@ -29,7 +30,10 @@ const (
 	inquiryDomain = "megablock member of a pass\x00"
 )
 
-var errRemoved = errors.New("the validator that gave the pass no longer has its member")
+var (
+	errRemoved = errors.New("the validator that gave the pass no longer has its member")
+	errUnheard = errors.New("this node has yet to hear whether the validator that gave the pass still has its member")
+)
 
 // A membership is a member at one validator. Another may give the same name to someone else.
 type membership struct {
@@ -37,10 +41,35 @@ type membership struct {
 	member  string
 }
 
-// A finding is the sponsor's last answer. Without one a pass holds, or followers would depend on a single validator.
+// A verdict is an answer to an inquiry. Its zero value is none.
+type verdict struct {
+	given, removed bool
+	firstHand      bool // it is the sponsor's own
+}
+
+// after returns what holds once v has followed last. A roll may be older than the sponsor's own word of a removal.
+func (v verdict) after(last verdict) verdict {
+	if !v.given || !v.firstHand && last.firstHand && last.removed {
+		return last
+	}
+	return v
+}
+
+func (v verdict) refusal() error {
+	switch {
+	case !v.given:
+		return errUnheard
+	case v.removed:
+		return errRemoved
+	}
+	return nil
+}
+
 type finding struct {
-	removed bool
-	asked   time.Time
+	verdict
+	asked time.Time
+	// waiting is a newcomer's pass on which no verdict came in time.
+	waiting *pass.Pass
 }
 
 // findings are safe for concurrent use.
@@ -55,17 +84,29 @@ func (f *findings) get(p *pass.Pass) finding {
 	return f.of[membership{p.Sponsor, p.Member}]
 }
 
-func (f *findings) note(p *pass.Pass, removed, answered bool) {
+func (f *findings) note(p *pass.Pass, v verdict, newcomer bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	m := membership{p.Sponsor, p.Member}
-	if !answered {
-		removed = f.of[m].removed
+	next := finding{verdict: v.after(f.of[m].verdict), asked: time.Now()}
+	if newcomer && !next.given {
+		next.waiting = p
 	}
 	if f.of == nil || len(f.of) >= maxFindings {
 		f.of = map[membership]finding{}
 	}
-	f.of[m] = finding{removed, time.Now()}
+	f.of[m] = next
+}
+
+func (f *findings) waiting() (passes []*pass.Pass) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, found := range f.of {
+		if found.waiting != nil {
+			passes = append(passes, found.waiting)
+		}
+	}
+	return passes
 }
 
 // admit returns a pass that holds now, and whose member has not been removed. It waits for the sponsor
@@ -81,11 +122,11 @@ func (r *Relay) admit(ctx context.Context, encoded []byte) (*pass.Pass, error) {
 		}
 		return p, nil
 	}
-	if last := r.findings.get(p); last.asked.IsZero() || time.Since(last.asked) > inquireEvery && (last.removed || !r.feeds(p)) {
-		r.inquire(ctx, p, inquiryTimeout)
+	if last := r.findings.get(p); !last.given || time.Since(last.asked) > inquireEvery && (last.removed || !r.feeds(p)) {
+		r.inquire(ctx, p, true)
 	}
-	if r.findings.get(p).removed {
-		return nil, errRemoved
+	if err := r.findings.get(p).refusal(); err != nil {
+		return nil, err
 	}
 	return p, nil
 }
@@ -100,33 +141,60 @@ func (r *Relay) sponsors(p *pass.Pass) bool {
 
 // hasRemoved is for the sponsor.
 func (r *Relay) hasRemoved(p *pass.Pass) bool {
-	return !r.audience.ServesAnyone() && !r.audience.HasMember(p.Member)
+	return !r.audience.ServesAnyone() && !slices.ContainsFunc(r.audience.Members(), func(name string) bool { return pass.Name(name) == p.Member })
 }
 
-// watchPasses inquires after the followers that this node feeds, until ctx ends.
+// watchPasses inquires after the followers that this node feeds or has kept waiting, until ctx ends.
 func (r *Relay) watchPasses(ctx context.Context) {
 	for wait.Sleep(ctx, inquireEvery) {
 		var inquiries sync.WaitGroup
-		for _, p := range r.desk.seated(time.Now()) {
+		for _, p := range append(r.desk.seated(time.Now()), r.findings.waiting()...) {
 			if !r.sponsors(p) {
-				inquiries.Go(func() { r.inquire(ctx, p, stampTimeout) })
+				inquiries.Go(func() { r.inquire(ctx, p, false) })
 			}
 		}
 		inquiries.Wait()
 	}
 }
 
-// inquire notes what the sponsor of a pass says. It notes nothing if ctx ends, which the follower could bring about.
-func (r *Relay) inquire(ctx context.Context, p *pass.Pass, timeout time.Duration) {
+// inquire notes the verdict on a pass. It notes nothing if ctx ends, which the follower could bring about.
+func (r *Relay) inquire(ctx context.Context, p *pass.Pass, newcomer bool) {
 	var nonce format.Hash
 	_, _ = rand.Read(nonce[:]) // It never fails.
-	inquiry := slices.Concat(nonce[:], p.Bytes)
-	signature, _ := r.forward(ctx, p, inquiry, timeout)
-	says := func(removed bool) bool { return ed25519.Verify(p.Sponsor[:], r.answerTo(inquiry, removed), signature) }
-	if ctx.Err() == nil {
-		stands := says(false)
-		r.findings.note(p, !stands, stands || says(true))
+	inquiry, timeout := slices.Concat(nonce[:], p.Bytes), stampTimeout
+	if newcomer {
+		timeout = inquiryTimeout
 	}
+	answer, _ := r.pursue(ctx, p, inquiry, timeout)
+	if ctx.Err() == nil {
+		r.findings.note(p, r.verdictOf(p, inquiry, answer), newcomer)
+	}
+}
+
+// verdictOf checks an answer, which is a signature, and then the signer's key unless that is the sponsor.
+func (r *Relay) verdictOf(p *pass.Pass, inquiry, answer []byte) verdict {
+	signer := p.Sponsor
+	if len(answer) == ed25519.SignatureSize+len(signer) {
+		answer, signer = answer[:ed25519.SignatureSize], format.Address(answer[ed25519.SignatureSize:])
+	}
+	for _, removed := range []bool{false, true} {
+		if r.config.Book.Now().SlotOf(signer) >= 0 && ed25519.Verify(signer[:], r.answerTo(inquiry, removed), answer) {
+			return verdict{given: true, removed: removed, firstHand: signer == p.Sponsor}
+		}
+	}
+	return verdict{}
+}
+
+// pursue returns the answer to an inquiry into another's pass.
+func (r *Relay) pursue(ctx context.Context, p *pass.Pass, inquiry []byte, timeout time.Duration) ([]byte, error) {
+	answer, err := r.forward(ctx, p, inquiry, timeout)
+	l := r.rolls.get(p.Sponsor)
+	if err == nil || r.sources != nil || l == nil && !r.audience.ServesAnyone() {
+		return answer, err
+	}
+	key := r.config.Key()
+	self := format.AddressOf(key)
+	return append(ed25519.Sign(key, r.answerTo(inquiry, l != nil && l.hasRemoved(p))), self[:]...), nil
 }
 
 // forward takes an inquiry a step toward the sponsor.
@@ -150,12 +218,11 @@ func (r *Relay) forward(ctx context.Context, p *pass.Pass, inquiry []byte, timeo
 	return r.Call(ctx, to, topicInquiry, inquiry)
 }
 
-// answerTo returns what the sponsor signs.
+// answerTo returns what an answer signs.
 func (r *Relay) answerTo(inquiry []byte, removed bool) []byte {
 	return codec.AppendBool(slices.Concat([]byte(inquiryDomain), r.network[:], inquiry), removed)
 }
 
-// answerInquiry replies with the sponsor's signature.
 func (r *Relay) answerInquiry(ctx context.Context, from mesh.Peer, inquiry []byte) ([]byte, error) {
 	p, err := r.checkPass(inquiry[min(len(inquiry), len(format.Hash{})):])
 	switch {
@@ -166,5 +233,5 @@ func (r *Relay) answerInquiry(ctx context.Context, from mesh.Peer, inquiry []byt
 	case int(from) < r.config.Book.Slots():
 		return nil, errors.New("this validator has not given that pass")
 	}
-	return r.forward(ctx, p, inquiry, stampTimeout)
+	return r.pursue(ctx, p, inquiry, stampTimeout)
 }

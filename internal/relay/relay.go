@@ -31,6 +31,7 @@ var (
 	topicStamp   = mesh.Topic{ID: 0x71, Class: mesh.Votes, MaxBytes: 64 << 10, Followers: true}
 	topicWitness = mesh.Topic{ID: 0x72, Class: mesh.Votes, MaxBytes: 128}
 	topicInquiry = mesh.Topic{ID: 0x73, Class: mesh.Votes, MaxBytes: pass.MaxBytes + len(format.Hash{}), Followers: true}
+	topicRoll    = mesh.Topic{ID: 0x74, Class: mesh.Sync, MaxBytes: maxRollBytes}
 )
 
 // A Mesh is the part of [mesh.Mesh] that is not a [mesh.Network].
@@ -73,6 +74,7 @@ type Relay struct {
 
 	inquiring []*semaphore.Weighted // by slot: see [maxInquiries]
 	findings  findings
+	rolls     rolls
 	desk      desk
 	notary    notary
 	sources   *sources // nil unless this is a follower with a pass
@@ -87,6 +89,7 @@ func New(c Config) *Relay {
 		r.desk, r.notary = newDesk(followerSeats, followerSeats, r.Up), newNotary(r.sources.fetchStamp)
 	} else {
 		r.Network.Serve(topicWitness, r.newWitness())
+		r.Network.Serve(topicRoll, r.answerRoll)
 		for range c.Book.Slots() {
 			r.inquiring = append(r.inquiring, semaphore.NewWeighted(maxInquiries))
 		}
@@ -111,7 +114,7 @@ func (r *Relay) Watch(heights Heights) { r.heights = heights }
 // An Audience is whom a validator's API serves now. Its methods must not block.
 type Audience interface {
 	ServesAnyone() bool
-	HasMember(name string) bool
+	Members() []string
 }
 
 // SpeakFor must be called once on a validator, before the network runs.
@@ -124,6 +127,8 @@ func (r *Relay) Run(ctx context.Context) error {
 	group.Go(func() error { r.watchPasses(ctx); return nil })
 	if r.sources != nil {
 		group.Go(func() error { return r.sources.run(ctx) })
+	} else {
+		group.Go(func() error { r.gatherRolls(ctx); return nil })
 	}
 	return group.Wait()
 }

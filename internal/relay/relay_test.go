@@ -32,8 +32,14 @@ type scene struct {
 	removed    atomic.Bool // the validators' one member
 }
 
-func (*scene) ServesAnyone() bool      { return false }
-func (s *scene) HasMember(string) bool { return !s.removed.Load() }
+func (*scene) ServesAnyone() bool { return false }
+
+func (s *scene) Members() []string {
+	if s.removed.Load() {
+		return nil
+	}
+	return []string{"bank"}
+}
 
 type actor struct {
 	*Relay

@@ -11,8 +11,31 @@ A short life with renewals was the other choice. The follower would then need it
 
 **Cost.** One signature at the validator for each seat and 5 s. A first seat takes up to 1.5 s longer while that validator hangs.
 
-**What remains.** While the validator is out of reach, a node goes by its last answer, or by the pass if it has had none since its start. A pass names a member and not a credential, so after a theft the member must be renamed.
+A pass names a member and not a credential, so after a theft the member must be renamed.
 
 **Tests.** `TestARemovedMembersFollowerSubmitsNothing`, which was marked as failing, and `TestEveryNodeStopsFeedingARemovedMember`.
 
-**Why that stays.** A node cannot tell a silent validator that has removed a member from one that has not. To refuse would cut off every follower whose one validator is down, and all whose passes are from before [renewals](follower-never-renewed-its-pass.md).
+## While that validator is away
+
+**How it showed.** A node went by its last answer, or by the pass if it had had none since its start. So a follower that was removed long ago was fed again wherever it had not asked before, whenever its validator was down.
+On four real validators it reached the tip.
+
+**Fix.** Each validator signs a *roll*: the time, and a hash of each member's name. The others fetch it every second, or every 5 s among 100, and get that of a silent validator from each other.
+A validator that gets no answer to an inquiry gives one by the roll, under its own key. A roll says nothing of a later pass, and never undoes the giver's own word of a removal. A node with no answer at all admits nobody.
+
+| Rejected | Why |
+|---|---|
+| Refuse whenever the giver is silent | One crash would cut off all its members' followers. |
+| Ask whether others have a member of that name | Each validator names its own. |
+| A signed notice of each removal | A validator whose file was edited while it was stopped knows of none. |
+| Give followers the rolls | Every member could test guesses at the others' names. |
+
+**Cost.** Validators can test guesses at the names of each other's members. Each makes up to 20 more calls a second, with a signature each.
+Rolls are in memory: if all other validators are down at once while the giver is away, its passes get no new seat until it is back. Those followers then ask the others for a pass. So it is at a follower whose validators have an earlier release.
+
+**Tests.** `TestANodeThatNeverHeardOfARemovalFeedsNoRemovedMember`, which was marked as failing, `TestARemovalHoldsWhileTheGiverOfThePassIsAway`, `TestARollSaysNothingOfWhatCameAfterIt` and `TestOnlyValidatorsSpeakOfMembers`.
+
+## What no program can mend
+
+Take a validator that is cut off from all others. In one run it then removes a member, and in another it does not. Every other node gets the same messages in both, and so feeds that member's follower in both or in neither.
+A pass is promised to hold at every node until it expires or its validator leaves, and one validator's fault may stop no service. So they feed it. `TestARemovalThatNoValidatorHearsOfEndsTheFeed` shows that, and is expected to fail.
