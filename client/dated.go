@@ -20,7 +20,7 @@ import (
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
-// checkUpheld fails for a certificate of past validators that another node contradicts, or if too few can be asked.
+// checkUpheld holds a certificate of past validators to the rule for answers without proof, which [poll.verdict] has.
 func (c *Client) checkUpheld(certificate *Certificate) error {
 	if len(c.links()) == 1 {
 		return nil
@@ -30,6 +30,11 @@ func (c *Client) checkUpheld(certificate *Certificate) error {
 		return unverifiable("past validators have certified two megablocks at height %d, and too few of today's show this one", height)
 	case unheard:
 		return fmt.Errorf("only past validators certify height %d, and too few of today's answer", height)
+	case unshown:
+		return &Error{
+			Code: apiv1.ErrorCode_ERROR_CODE_PRUNED, Retry: apiv1.Retry_RETRY_NEVER, Oldest: height + 1,
+			Message: fmt.Sprintf("only past validators certify height %d, and too few of today's keep it, so ask only a node that you trust", height),
+		}
 	}
 	return nil
 }
@@ -65,6 +70,7 @@ type standing int
 const (
 	unheard      standing = iota // too few answer
 	unshown                      // too few keep its height
+	trusted                      // the client's user has named an archive that shows it, or too few validators, of which none lacks it
 	contradicted                 // one shows another, and too few this one
 	upheld                       // over a third of the power shows it
 )
@@ -95,23 +101,29 @@ func (c *Client) weigh(ctx context.Context, certificate *Certificate, askAll boo
 		go func() { words <- word{w, c.testify(ctx, w, certificate)} }()
 	}
 	var power [upheld + 1]int64
-	result, third, owed := unheard, roster.Total()/3, c.isOwedAThird()
+	var said [upheld + 1]bool
+	result, third, owed, archived := unheard, roster.Total()/3, c.isOwedAThird(), false
 	for range witnesses {
 		w := <-words
+		said[w.standing] = true
+		archived = archived || w.standing == upheld && w.link != nil && c.isArchive(w.link.index)
 		switch power[w.standing] += w.power; {
 		case power[upheld] > third:
 			return upheld
 		case power[contradicted] > third:
 			return contradicted
-		case w.standing == contradicted:
+		case said[contradicted]:
 			result = contradicted
-		case !owed || power[unshown]+power[upheld] > third:
-			result = max(result, unshown)
+		case owed && power[unshown]+power[upheld] <= third:
+		case archived || !owed && !said[unshown]:
+			result = trusted
+		default:
+			result = unshown
 		}
 		if w.awaited {
 			awaited--
 		}
-		if awaited == 0 && result == unshown && !askAll {
+		if awaited == 0 && result == trusted && !askAll {
 			break
 		}
 	}

@@ -263,36 +263,63 @@ func TestAPastQuorumCannotForgeTheFateOfAReference(t *testing.T) {
 	holder, sign := format.AddressOf(alice), d.useReference
 	own, byNewKey := sign(alice, false), sign(newKey(2), true)
 	unsigned := must.Get(format.ParseTx(append(slices.Clone(own.Signed()), byNewKey.Signature()...)))
-	for name, c := range map[string]struct {
-		real, forged *format.Tx
-		pruned       bool
-	}{
-		"without her signature":         {own, unsigned, true},
-		"by a key that is not her lock": {own, sign(forger, true), true},
-		"with bytes that she did sign":  {byNewKey, own, false},
-	} {
+	rejected := format.Outcome{Status: format.Rejected, Code: "funds"}
+	q := HistoryQuery{Subject: format.Subject{Account: holder, Reference: 7}, NewestFirst: true}
+	network := func(first, others chronicler) (g genesis.Genesis, urls []string) {
+		g = *d.Genesis()
+		g.Validators = slices.Clone(g.Validators)
+		for i, node := range []chronicler{first, others, others, others} {
+			node.dynasty = d
+			urls = append(urls, node.serve(t))
+			g.Validators[i].API = urls[i]
+		}
+		return g, urls
+	}
+	// history asks the first of some URLs first.
+	history := func(g *genesis.Genesis, urls []string) (*HistoryPage, error) {
+		return dial(t, g, urls, 2).History(t.Context(), q, ReadOptions{Route: Route{Entry: []int{0}}})
+	}
+	t.Run("with bytes that she did sign", func(t *testing.T) {
+		g, _ := network(chronicler{tx: own, outcome: rejected}, chronicler{tx: byNewKey})
+		if page, err := history(&g, nil); err != nil || page.Entries[0].Outcome.Status != format.Applied {
+			t.Errorf("got %+v, %v", page, err)
+		}
+		ts.Concludes(t, `^"applied"$`, &g, 0, ts.Question{"reference", holder[:], 7})
+	})
+	// The validators have pruned the height. The forger is an archive that the user has named, and so is believed about its certificate.
+	g, validators := network(chronicler{pruned: true, used: true}, chronicler{pruned: true, used: true})
+	beside := func(archive chronicler) []string {
+		archive.dynasty, archive.used = d, true
+		return append([]string{archive.serve(t)}, validators...)
+	}
+	t.Run("an honest archive", func(t *testing.T) {
+		urls := beside(chronicler{tx: own})
+		if page, err := history(&g, urls); err != nil || page.Entries[0].Outcome.Status != format.Applied {
+			t.Errorf("got %+v, %v", page, err)
+		}
+		ts.Concludes(t, `^"applied"$`, &g, 0, ts.Question{"reference", holder[:], 7, 120_000, urls})
+	})
+	for name, forged := range map[string]*format.Tx{"without her signature": unsigned, "by a key that is not her lock": sign(forger, true)} {
 		t.Run(name, func(t *testing.T) {
-			g := *d.Genesis()
-			g.Validators = slices.Clone(g.Validators)
-			for i := range g.Validators {
-				node := chronicler{dynasty: d, tx: c.real, pruned: c.pruned}
-				if i == 0 {
-					node = chronicler{dynasty: d, tx: c.forged, pruned: c.pruned, outcome: format.Outcome{Status: format.Rejected, Code: "funds"}}
-				}
-				g.Validators[i].API = node.serve(t)
+			urls := beside(chronicler{tx: forged, outcome: rejected})
+			if page, err := history(&g, urls); err != nil || len(page.Entries) > 0 {
+				t.Errorf("got %+v, %v", page, err)
 			}
-			client := must.Get(New(Config{Genesis: &g, Retry: Retry{After: time.Hour, Tries: 2}}))
-			defer client.Close()
-			must.Get(client.Terms(t.Context(), ReadOptions{}))
-			q := HistoryQuery{Subject: format.Subject{Account: holder, Reference: 7}, NewestFirst: true}
-			if page, err := client.History(t.Context(), q, ReadOptions{Route: Route{Entry: []int{0}}}); err != nil {
-				t.Errorf("got %v", err)
-			} else if page.Entries[0].Outcome.Status != format.Applied {
-				t.Errorf("got %+v", page)
-			}
-			ts.Concludes(t, `^"applied"$`, &g, 0, ts.Question{"reference", holder[:], 7})
+			ts.Concludes(t, `^Unanswered`, &g, 0, ts.Question{"reference", holder[:], 7, 3 * ts.Briefly, urls})
 		})
 	}
+}
+
+// dial returns a client of some URLs, or else of the validators, that has learnt the links.
+func dial(t *testing.T, g *genesis.Genesis, urls []string, tries int) *Client {
+	config := Config{Genesis: g, Dir: t.TempDir(), Retry: Retry{After: time.Hour, Tries: tries}}
+	for _, url := range urls {
+		config.Endpoints = append(config.Endpoints, Endpoint{URL: url})
+	}
+	client := must.Get(New(config))
+	t.Cleanup(func() { client.Close() })
+	must.Get(client.Terms(t.Context(), ReadOptions{}))
+	return client
 }
 
 func TestOneNodeCannotHideAReferenceFromTypeScript(t *testing.T) {

@@ -13,6 +13,7 @@ const bytes = (base64: string) => Uint8Array.from(Buffer.from(base64, "base64"))
 const patient = { timeoutMs: 120_000 };
 const files = new Map<string, Uint8Array>();
 const row = (application: string, key: string) => ({ application, key: bytes(key), decode: hex });
+const clientOf = (urls?: string[]) => urls && new Client({ genesis, endpoints: urls.map((url) => ({ url })) });
 const expiry = async (c: Client, application: string, timeoutMs?: number) =>
   expiryOf((await c.sign({ key: new Key(new Uint8Array(32)), legs: [leg(application, "any")] }, { timeoutMs })).id);
 
@@ -61,10 +62,10 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
   },
   readsKeepUp: (application: string, key: string, c: Client = client()) => grows(async () => (await c.read(row(application, key))).certificate.height),
   query: (application: string, call: string, height?: number, timeoutMs = patient.timeoutMs, urls?: string[]) =>
-    (urls ? new Client({ genesis, endpoints: urls.map((url) => ({ url })) }) : client()).query({ application, call: bytes(call), decode: hex }, { height, timeoutMs }),
+    (clientOf(urls) ?? client()).query({ application, call: bytes(call), decode: hex }, { height, timeoutMs }),
   expiry: (application: string, timeoutMs?: number) => expiry(client(), application, timeoutMs),
   expiriesKeepUp: (application: string, c: Client = client()) => grows(() => expiry(c, application)),
-  roots: (height?: number, timeoutMs: number = patient.timeoutMs) => client().roots({ height, timeoutMs }),
+  roots: (height?: number, timeoutMs: number = patient.timeoutMs, urls?: string[]) => (clientOf(urls) ?? client()).roots({ height, timeoutMs }),
   receipt: (id: string, timeoutMs?: number) => client().receipt(id, { timeoutMs }),
   megablock: (height: number) => client().megablock({ height }),
   settled: async (height: number) => (await client().megablock({ height, timeoutMs: 1_200_000 })).settled.length,
@@ -90,8 +91,9 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
     }
     return references;
   },
-  reference: async (account: string, reference: number, timeoutMs: number = patient.timeoutMs) =>
-    (await client().reference(new Address(bytes(account)), BigInt(reference), { timeoutMs }))?.receipt.outcome.status ?? "none",
+  reference: async (account: string, reference: number, timeoutMs: number = patient.timeoutMs, urls?: string[]) =>
+    (await (clientOf(urls) ?? client()).reference(new Address(bytes(account)), BigInt(reference), { timeoutMs }))?.receipt.outcome.status ?? "none",
+  userOf: async (account: string, reference: number) => (await client().reference(new Address(bytes(account)), BigInt(reference), patient))?.receipt.id,
   // Each step is a link, or a height and its certificate. The answer has the verifier's height after each, or 0 if it refused the step.
   heights: (steps: (string | [number, string])[]) => {
     const verifier = new Verifier(genesis);

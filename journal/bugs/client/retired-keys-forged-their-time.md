@@ -14,6 +14,18 @@ Tests: `TestAPastQuorumCannotForgeAHeightThatOthersKeep`, and for what remains `
 A model-run test of this fix found that it delayed a receipt on a halted chain by 10 s (chisel-1). The live nodes refused to name a newest height, and the search for links had them avoided. It now blames nobody.
 Test: `TestTheSearchForLinksHoldsUpNoReadOfAHaltedChain`.
 
+## Heights that the validators have pruned
+
+That fix still believed any one endpoint where the others had pruned the height. So one faulty validator with the old keys could forge such a height to every client of default settings.
+
+Both clients now hold these certificates to the rule for answers without proof. Over a third of today's power must show the height. Less will do only if the user has named an archive that shows it, or has named validators with at most two thirds of the power, of which none has pruned it.
+Otherwise the height is `PRUNED`. So a client of the default endpoints takes nothing from a past roster for which no honest validator of today vouches.
+
+**Cost.** Once two thirds of a certificate's power is retired, a validator that is the only archive serves that height only to a client that names it alone. Naming a follower works as before.
+
+Test: `TestOneValidatorCannotForgeAHeightThatTheOthersHavePruned`, in both clients.
+`TestAPastQuorumCannotForgeTheFateOfAReference` had honest validators that called a height pruned and yet showed its entries. Two of its forgeries now come from a named archive, the only place from which they still reach the checks of signatures and locks.
+
 ## Two certificates of one height
 
 Beside a forger who showed its certificate of a height that the validators had pruned, Go left a reference undecided, and TypeScript answered. That looked like a fault of Go's, and was one of TypeScript's.
@@ -27,12 +39,12 @@ The marked test had hidden that: its honest validators called a height pruned an
 
 **A client that reaches only retired keys** and has saved no later link cannot be helped. Take a chain on which those keys were never retired, and went on to sign what the forger shows. That client gets the same bytes in both, and must believe them in the second. So this part is a limit.
 
-**A height that no honest endpoint keeps** is an open bug, and so is `reference` for a prepared file beside an archive (edges-3). Today's certificates do commit to every earlier height, through the chain of headers. These ways to use that were worked through, and none is built:
+**A named archive, or an only endpoint, that has the old keys** can still forge a height that no honest endpoint keeps. That is an open bug, and so is `reference` for a prepared file beside an archive (edges-3). Today's certificates do commit to every earlier height, through the chain of headers. These ways to use that were worked through, and none is built:
 
 - Walk the archive's headers from a height that today's validators show. That is ten headers for each second of the gap, 26 million for a month, for one read. It would mend tests, whose gaps are short, and no real network.
 - Start the walk from the nearest link, which every node keeps. That bounds it by the time between two amendments, which may be a year.
 - Have nodes keep every thousandth certificate for ever. A validator that came by a snapshot lacks those, and cannot verify them for the same reason, so in time nobody could vouch for them.
 - Ask today's validators for the row. It shows that the number is used, and neither by what nor with which outcome.
-- Refuse all such heights. That ends every archive's use after a change of keys. It is done only for a prepared file's reference, which nothing else ties to its time.
+- Refuse all such heights. That is now done, but for a node that the user has named. To refuse those too would end every archive's use after a change of keys, and with it every index and statement from height 1. It is done only for a prepared file's reference, which nothing else ties to its time.
 
 A root of all manifests in each manifest would close it with a short proof. That is a new format of history and of every certificate, and would not cover the heights before it.

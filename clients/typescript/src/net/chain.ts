@@ -1,10 +1,12 @@
 // Keeps the verifier abreast of the network: its newest height, and its charters.
+import { create } from "@bufbuild/protobuf";
 import { Forged, proven, Refused, Unanswered } from "../errors.js";
 import { empty, equal, hash, tag } from "../format/bytes.js";
 import { decodeReceipt } from "../format/results.js";
 import type { SignedTransaction } from "../format/transaction.js";
 import type { Certificate as Encoded, Receipt as Sent } from "../gen/megablock/api/v1/api_pb.js";
 import type { GetLinksResponse } from "../gen/megablock/api/v1/charter_pb.js";
+import { ErrorCode, ErrorSchema } from "../gen/megablock/api/v1/error_pb.js";
 import { type Certificate, digestOf, verifyCertificate } from "../verify/certificate.js";
 import { holderSignedExpiry, verifySignatures } from "../verify/history.js";
 import { type Receipt, type Verifier, verifyReceipt } from "../verify/verifier.js";
@@ -98,6 +100,10 @@ export class Chain {
       const standing = await this.#weigh(certificate, this.router.nodes);
       proven(standing !== "contradicted", `past validators have certified two megablocks at height ${height}, and too few of today's show this one`);
       if (standing === "unheard") throw new Unanswered(`only past validators certify height ${height}, and too few of today's answer`);
+      if (standing === "unshown") {
+        const message = `only past validators certify height ${height}, and too few of today's keep it, so ask only a node that you trust`;
+        throw new Refused(create(ErrorSchema, { code: ErrorCode.PRUNED, message }));
+      }
       this.#passed.add(certificate);
     }
     return certificate;
@@ -133,12 +139,19 @@ export class Chain {
     }
   }
 
-  /** What nodes say of a certificate: over a third of the power shows it, or else one shows another, or too few keep its height, or too few answer. */
-  #weigh({ height, digest }: Certificate, nodes: Node[], signal?: AbortSignal): Promise<"upheld" | "contradicted" | "unshown" | "unheard"> {
+  /**
+   * What nodes say of a certificate: over a third of the power shows it, or else one shows another, or too few answer, or too few keep its height.
+   * As with an answer without proof, it is then trusted if the client's user has named an archive that shows it, or too few validators, of which none lacks it.
+   */
+  #weigh({ height, digest }: Certificate, nodes: Node[], signal?: AbortSignal): Promise<"upheld" | "contradicted" | "trusted" | "unshown" | "unheard"> {
     const { router, verifier } = this;
     const [same, other, heard]: Node[][] = [[], [], []];
     const awaited = new Set(nodes.filter((node) => node.silentUntil <= performance.now())); // One that is avoided for showing another must still be heard.
-    const standing = () => (other.length > 0 ? "contradicted" : router.includesHonest(heard) || !router.isOwedAThird ? "unshown" : "unheard");
+    const standing = () => {
+      if (other.length > 0) return "contradicted";
+      if (router.isOwedAThird && !router.includesHonest(heard)) return "unheard";
+      return same.some((node) => router.isArchive(node)) || (!router.isOwedAThird && heard.length === same.length) ? "trusted" : "unshown";
+    };
     return new Promise((resolve) => void Promise.all(nodes.map(async (node) => {
       try {
         const shown = (await node.api.getRoots({ height: BigInt(height), proof: {} }, { timeoutMs: callMs, signal })).certificate?.encoding ?? empty;
@@ -156,7 +169,7 @@ export class Chain {
       }
       awaited.delete(node);
       if (router.includesHonest(same)) resolve("upheld");
-      else if (router.includesHonest(other) || (awaited.size === 0 && standing() === "unshown")) resolve(standing());
+      else if (router.includesHonest(other) || (awaited.size === 0 && standing() === "trusted")) resolve(standing());
     })).then(() => resolve(standing())));
   }
 
