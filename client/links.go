@@ -131,42 +131,43 @@ func (c *Client) takeLinks(ctx context.Context, l *link, least format.Height) (*
 	return response.Msg, err
 }
 
-// fetchLinks asks until some endpoint has supplied a link. One that has none is not at fault.
-func (c *Client) fetchLinks(ctx context.Context) {
+// fetchLinks asks until some endpoint has supplied a link. One that has none is not at fault. It reports whether any has answered.
+func (c *Client) fetchLinks(ctx context.Context) (heard bool) {
 	newest := c.verifier.book.Newest()
 	select {
 	case c.searching <- struct{}{}:
 		defer func() { <-c.searching }()
 	case <-ctx.Done():
-		return
+		return false
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	links, began := c.links(), time.Now()
-	order, done, open := rand.Perm(len(links)), make(chan struct{}, len(links)), 0
+	order, done, open := rand.Perm(len(links)), make(chan error, len(links)), 0
 	for c.verifier.book.Newest() == newest && len(order)+open > 0 && ctx.Err() == nil {
 		busy := c.downloads.busy(none, time.Now())
 		switch {
 		case busy:
 		case time.Since(began) > linkPatience:
-			return
+			return heard
 		case len(order) > 0:
 			l := links[order[0]]
 			order, open = order[1:], open+1
 			go func() {
-				_, _ = c.getLinks(ctx, l, 0) // It keeps those before a false one.
-				done <- struct{}{}
+				_, err := c.getLinks(ctx, l, 0) // It keeps those before a false one.
+				done <- err
 			}()
 		}
 		select {
-		case <-done:
-			open--
+		case err := <-done:
+			open, heard = open-1, heard || err == nil || errors.Is(err, ErrUnverifiable)
 		case <-time.After(linkHedge):
 			if busy { // That time is not the other endpoints'.
 				began = began.Add(linkHedge)
 			}
 		}
 	}
+	return heard
 }
 
 // meterKey gives a call's context a function that hears how many bytes of the reply have just come.

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
 	ts "tidewater.example/megablock/internal/base/typescripttest"
+	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 )
 
@@ -94,7 +95,7 @@ func TestRetiredKeysCannotLeadTheNextRunBack(t *testing.T) {
 
 	next := must.Get(New(config))
 	defer next.Close()
-	if _, err := next.verifier.Certificate(handover+5, s.retired(handover+5)); !errors.Is(err, ErrUnverifiable) {
+	if _, err := next.verifier.Certificate(handover+5, s.retired(handover+5)); !errors.Is(err, certificate.ErrUnknownRoster) {
 		t.Errorf("a fork by the retired keys: %v", err)
 	}
 	if next.minHeight != handover || next.router.validatorAt(1).NodeKey != format.AddressOf(newKey(1)) {

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -59,8 +60,9 @@ type Verifier struct {
 	announced [][]byte        // the certificate of each link; guarded by linking
 	forgot    func(index int) // unless nil, hears of a link that has turned out to be void
 	// lacking is called when a certificate names an unknown roster, and entered for each new highest height. Either may be nil.
-	lacking, entered func()
-	searches         singleflight.Group
+	lacking  func() (heard bool)
+	entered  func()
+	searches singleflight.Group
 	// dated, unless nil, must pass a certificate that only past validators have signed. upheld has those that it has passed.
 	dated  func(*Certificate) error
 	upheld [keptCertificates]atomic.Pointer[Certificate]
@@ -97,7 +99,10 @@ func (v *Verifier) signed(height format.Height, evidence []byte) (*Certificate, 
 	newest := v.book.Newest()
 	verified, err := v.verify(height, evidence)
 	for v.lacking != nil && errors.Is(err, certificate.ErrUnknownRoster) {
-		if v.search(newest); v.book.Newest() == newest {
+		if heard := v.search(newest); v.book.Newest() == newest {
+			if !heard {
+				return nil, fmt.Errorf("certificate of height %d: %w, and no node answers a call for links", height, certificate.ErrUnknownRoster)
+			}
 			break
 		}
 		newest = v.book.Newest()
@@ -108,14 +113,16 @@ func (v *Verifier) signed(height format.Height, evidence []byte) (*Certificate, 
 
 // search looks for another charter than the newest. All who want that at once share the search, or a liar could queue one for each
 // of its replies. One that began before the caller came may have missed a new link, so the caller then stays for the next.
-func (v *Verifier) search(newest *genesis.Charter) {
+// It reports whether any node has answered.
+func (v *Verifier) search(newest *genesis.Charter) (heard bool) {
 	for joined, own := 0, false; joined < 2 && !own && v.book.Newest() == newest; joined++ {
-		_, _, _ = v.searches.Do("", func() (any, error) {
+		answered, _, _ := v.searches.Do("", func() (any, error) {
 			own = true
-			v.lacking()
-			return nil, nil
+			return v.lacking(), nil
 		})
+		heard = answered == true
 	}
+	return heard
 }
 
 // suffices reports whether a kept certificate spares looking at evidence. One that past validators may have forged must not shut out the true one.
