@@ -15,6 +15,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/must"
+	ts "tidewater.example/megablock/internal/base/typescripttest"
 	"tidewater.example/megablock/internal/execute"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
@@ -151,4 +152,23 @@ func TestOneNodeCannotHideWhatBecameOfAReference(t *testing.T) {
 			t.Errorf("%s: got %+v, %v", name, fate, err)
 		}
 	}
+}
+
+// Before format 3 a reference's history leaves out both bundles. Ordering has rejected the later as a duplicate.
+func TestAReferenceThatABundlesLegRejectedWithACodeOfOrderingIsFound(t *testing.T) {
+	t.Parallel()
+	n := paidOnce(t)
+	var used format.ID
+	for salt := range uint64(2) {
+		draft := format.Draft{Genesis: n.Genesis.Hash(), Salt: salt, Expiry: n.Height() + 1, Legs: []format.Leg{sink, sink}, Sections: format.Sections{Reference: 2}}
+		tx := must.Get(draft.Sign(apitest.Key))
+		if n.Offer(tx); salt == 0 {
+			used = tx.ID
+		}
+		n.Commit(apitest.Plan{Abort: "unauthorized"})
+	}
+	if fate, err := n.client().Reference(t.Context(), payer, 2, client.ReadOptions{}); err != nil || fate.Entry == nil || fate.Entry.ID != used {
+		t.Errorf("got %+v, %v", fate, err)
+	}
+	ts.Concludes(t, used.String(), n.Genesis, 0, ts.Question{"userOf", payer[:], 2})
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/node/config"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
 // office is a member's own page, with the TypeScript client as `npm run generate` bundles it.
@@ -160,5 +162,49 @@ func TestThePageVerifiesOnlyWhatWasLookedUp(t *testing.T) {
 	} {
 		p.do(chromedp.Navigate(retell(t, v, c.said, c.told) + "/#/" + c.view))
 		p.see("#detail", c.verdict)
+	}
+}
+
+func TestThePageVerifiesAReceiptWithoutAQuorum(t *testing.T) {
+	browser := findBrowser(t)
+	n := StartNetwork(t, 1, 1)
+	n.AwaitCharter(HasEveryOperator)
+	sent, unsent := must.Get(n.Client.Sign(Payment())), must.Get(n.Client.Sign(Payment()))
+	paid, v := must.Get(n.Client.SubmitSigned(Patient(t), sent)), n.Nodes[0]
+	Await(t, "the receipt", func() bool { return v.StateOf(paid.ID) == apiv1.Fate_STATE_FINAL })
+	Kill(n.Nodes[1])
+	Await(t, "the node to serve no history", func() bool {
+		_, err := Ask(v.Raw.GetHistory, &apiv1.GetHistoryRequest{Account: sent.Sender().String()})
+		return err != nil
+	})
+	view := "/#/transaction/" + paid.ID.String()
+	p := openTab(t, browser, "http://"+v.API+view)
+	p.see(".proof", "Verified", "the outcome, the parties and the calls")
+	p.do(chromedp.Navigate(retell(t, v, base64.StdEncoding.EncodeToString(sent.Bytes), base64.StdEncoding.EncodeToString(unsent.Bytes)) + view))
+	p.see(".proof", "False: the proven ID")
+}
+
+func TestThePageSaysThatAChargeBeforeFormat3MayLackARow(t *testing.T) {
+	browser := findBrowser(t)
+	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1)
+	n.EditGenesis(func(g *genesis.Genesis) { BeforeFormat3(g); g.Prices = g.DefaultPrices() })
+	Start(n.Nodes...)
+	AwaitReady(n.Nodes...)
+	n.AwaitCharter(HasEveryOperator)
+	p := openTab(t, browser, "about:blank")
+	for _, reference := range []uint64{0, 1} {
+		payment := Payment()
+		payment.Reference = reference
+		id := must.Get(n.Client.Submit(Patient(t), payment)).ID.String()
+		p.do(chromedp.Navigate("http://" + n.Nodes[0].API + "/#/transaction/" + id))
+		p.see("#detail", id)
+		var shown string
+		Await(t, "the charge", func() bool {
+			shown = p.evaluate(`document.querySelector(".charge")?.textContent`)
+			return strings.Contains(shown, "credit")
+		})
+		if strings.Contains(shown, "the price of a row") != (reference != 0) {
+			t.Errorf("with reference %d the charge is %q", reference, shown)
+		}
 	}
 }

@@ -19,7 +19,7 @@ import { ReferenceTurns, SharedSigning } from "./queues.js";
 import type { Query, Row, Schema } from "./schema.js";
 import { bodyFor, draft, signTogether, type Transaction } from "./signing.js";
 import type { Certificate } from "./verify/certificate.js";
-import { type Entry, isLegsRejection, placeOf, type Subject } from "./verify/history.js";
+import { type Entry, hasReference, isLegsRejection, placeOf, type Subject } from "./verify/history.js";
 import { type Megablock, Pages, verifyOrdered } from "./verify/megablock.js";
 import { verifyRead } from "./verify/state.js";
 import { type Receipt, Verifier } from "./verify/verifier.js";
@@ -132,12 +132,17 @@ export class Client {
   async charge(receipt: Receipt, transaction: Transaction | Body, limits: Limits = {}): Promise<bigint | undefined> {
     await this.#learnCharters(limits, receipt.height);
     const body = "sender" in transaction ? transaction : bodyFor(transaction, this.genesis.hash, BigInt(expiryOf(receipt.id)));
-    const price = await chargeOf((height) => this.#verifier.charterAt(height), this.genesis.window, body, receipt, () => this.#ask(limits, megablockHedgeMs, async (node, signal) => {
-      const { megablock } = await node.bulk.getMegablock({ height: BigInt(receipt.height), paged: true, firstPart: receipt.certificate.applications.length }, { signal });
-      return verifyOrdered(receipt, megablock?.transcript ?? empty, megablock?.parts.at(0)?.results ?? empty, signal);
-    }));
+    const price = await chargeOf((height) => this.#verifier.charterAt(height), this.genesis.window, body, receipt, () => this.#findOrdered(receipt, limits));
     const openings = receipt.outcome.status === "applied" ? openingsOf(this.#verifier.charterAt(receipt.ordered), body) : 0n;
     return price === undefined ? undefined : price + openings + (receipt.marks?.rowCharge ?? 0n);
+  }
+
+  /** The height that ordered the bundle of a receipt, if it ran. */
+  #findOrdered(receipt: Receipt, limits: Limits): Promise<number | undefined> {
+    return this.#ask(limits, megablockHedgeMs, async (node, signal) => {
+      const { megablock } = await node.bulk.getMegablock({ height: BigInt(receipt.height), paged: true, firstPart: receipt.certificate.applications.length }, { signal });
+      return verifyOrdered(receipt, megablock?.transcript ?? empty, megablock?.parts.at(0)?.results ?? empty, signal);
+    });
   }
 
   /** Whether `charge`, once it has resolved, includes every row that the transaction may have bought. */
@@ -340,12 +345,16 @@ export class Client {
       ?? Promise.reject(new Unanswered(`reference ${reference} is used or forgotten, and no endpoint shows its transaction: ask again, or ask an archive`));
   }
 
-  /** Before charter format 3, only the account's history has what a node leg has rejected with a code of ordering. */
+  /** Before charter format 3, only the account's history has what a node leg or a leg of a bundle has rejected with a code of ordering. */
   async #findRejection(account: Address, reference: bigint, limits: Limits): Promise<Entry | undefined> {
     for (let pages = 0, page: Page | undefined; pages < searchedPages && !page?.done; pages++) {
       page = await this.history({ account }, { ...limits, cursor: page?.next, newestFirst: true, limit: 200 });
-      const entry = page.entries.find((entry) => isLegsRejection(account, reference, entry) && !this.#verifier.isDated(entry.receipt.certificate));
-      if (entry) return entry;
+      for (const entry of page.entries) {
+        const { transaction, receipt } = entry;
+        if (!hasReference(transaction, account, reference) || this.#verifier.isDated(receipt.certificate)) continue;
+        const isBundle = transaction.legs.length > 1 && transaction.legs[0].application;
+        if (isBundle ? await this.#findOrdered(receipt, limits) : isLegsRejection(entry)) return entry;
+      }
     }
   }
 

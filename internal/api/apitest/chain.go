@@ -170,6 +170,8 @@ type Plan struct {
 	Unnamed bool
 	// Lose drops what was offered. Stall orders it, and settles nothing.
 	Lose, Stall bool
+	// Abort, unless empty, is the code with which the first leg rejects each bundle.
+	Abort string
 	// Withhold, unless nil, is given the step that stores the applications'
 	// results, to take when it likes.
 	Withhold *func()
@@ -205,7 +207,11 @@ func (c *Chain) Commit(plan Plan) format.Height {
 			segments[part] = len(ordering.Queues[part])
 		}
 		for b := range ordering.Waiting.All() {
-			transcript = append(transcript, format.Entry{Bundle: b.Position, Purses: make([]format.Purse, len(b.Parts))})
+			entry := format.Entry{Bundle: b.Position, Purses: make([]format.Purse, len(b.Parts))}
+			if plan.Abort != "" {
+				entry.Purses, entry.Outcome = nil, format.Reject(0, plan.Abort, "by plan")
+			}
+			transcript = append(transcript, entry)
 		}
 	}
 	settlement := must.Get(ordering.Settle(segments, transcript))

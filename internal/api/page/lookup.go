@@ -71,6 +71,10 @@ type transaction struct {
 	Legs      []leg          `json:"legs,omitempty"`
 	Memo      string         `json:"memo,omitempty"` // its start, quoted
 	Reference uint64         `json:"reference,omitempty,string"`
+	// Bytes lets the page check those against the ID, while the node is not current and so serves no history.
+	Bytes []byte `json:"bytes,omitempty"`
+
+	encoding []byte
 }
 
 type leg struct {
@@ -108,7 +112,11 @@ func (p *page) transaction(r *http.Request) (t transaction, err error) {
 		return t, err
 	}
 	receipt := fate.Receipt(false)
-	return p.tell(sub, receipt.Ordered, receipt.Index, format.Result{ID: id, Outcome: receipt.Outcome, Outputs: receipt.Outputs})
+	t, err = p.tell(sub, receipt.Ordered, receipt.Index, format.Result{ID: id, Outcome: receipt.Outcome, Outputs: receipt.Outputs})
+	if stale != nil {
+		t.Bytes = t.encoding
+	}
+	return t, err
 }
 
 // A listing is some of a sub-block's transactions.
@@ -205,7 +213,7 @@ func (p *page) tell(sub subBlock, segment format.Height, index int, result forma
 		for i := range sections.Actors {
 			t.Legs[i].Party = txs[at].Actor(i)
 		}
-		t.Reference = sections.Reference
+		t.Reference, t.encoding = sections.Reference, txs[at].Bytes
 		if memo := txs[at].Memo(); len(memo) > 0 {
 			t.Memo = readableMemo(memo)
 		}

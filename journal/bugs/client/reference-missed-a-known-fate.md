@@ -14,3 +14,6 @@ Tests: `TestOneNodeCannotHideWhatBecameOfAReference` and `TestAReferenceThatANod
 
 A later reading found that TypeScript waited for followers, and not for a validator that is the only archive. It then threw for a number that was used. Once the row shows a use, it now awaits every node, which costs up to 10 s beside one that hangs.
 Test: `TestTypeScriptAwaitsTheOneValidatorThatKeepsAReference`.
+
+The same reading found that TypeScript knew only a node leg's reasons, and so threw for a bundle that a leg had rejected with such a code. It now looks for the bundle in its height's transcript, as Go does. That costs a page of a megablock for each bundle with the number.
+Test: `TestAReferenceThatABundlesLegRejectedWithACodeOfOrderingIsFound`, which also passes over a later duplicate.

@@ -8,3 +8,7 @@ Found by a model-run test of clients at 720fe602 (quay-5). With two of four vali
 Any other fate than a receipt needs a full sync, as before.
 
 **Test.** `TestTypeScriptReadsWhatIsFinalOnAHaltedChain`.
+
+**The web page** still said "Not verified" then. It took the transaction's bytes from the sender's history, which no node serves without a quorum.
+A node that is not current now sends the bytes with the view, and the page checks that they have the receipt's ID. The charge stays "not known" until the chain goes on.
+Test: `TestThePageVerifiesAReceiptWithoutAQuorum`.

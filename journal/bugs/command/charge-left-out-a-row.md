@@ -14,4 +14,4 @@ Tests: `TestAReceiptShowsWhatItsRowCost`, `TestTheChargeForARowOutlastsAWaitAndA
 A model-run test of format 3 found two more (tally-1 or quay-1, and quay-3). A reference far above 2^63 is charged and then rejected as `unsupported`, which both clients took for free. They now go by the reason's first words, which are part of the result.
 And the page showed the charge of an earlier format's height without the row. It now says that a row may have cost more, by TypeScript's `showsRows`.
 
-Tests: `TestAChargeFollowsTheCharterOfTheHeightThatOrdered`, and `TestTypeScriptSettlesAndFollowsTheValidators`, which compares the charge with what the account loses.
+Tests: `TestAChargeFollowsTheCharterOfTheHeightThatOrdered`, `TestThePageSaysThatAChargeBeforeFormat3MayLackARow`, and `TestTypeScriptSettlesAndFollowsTheValidators`, which compares the charge with what the account loses.

@@ -28,10 +28,11 @@ const legReasons = [
   "council is an address", "the operator has changed ", "the network has no such application", "no such field or value", "under rules 0 an application",
 ];
 
-/** Whether an entry has used a reference, and was then rejected by a node leg with a code that ordering gives too. */
-export const isLegsRejection = (account: Address, reference: bigint, { transaction: t, receipt: { outcome } }: Entry): boolean =>
-  t.reference === reference && account.equals(t.parties[0]?.account ?? t.sender) && !t.legs[0].application
-  && outcome.status === "rejected" && legReasons.some((start) => outcome.reason.startsWith(start));
+export const hasReference = (t: Body, account: Address, reference: bigint): boolean => t.reference === reference && account.equals(t.parties[0]?.account ?? t.sender);
+
+/** Whether an entry has used any reference that it has, and was then rejected by a node leg with a code that ordering gives too. */
+export const isLegsRejection = ({ transaction: t, receipt: { outcome } }: Entry): boolean =>
+  !t.legs[0].application && outcome.status === "rejected" && legReasons.some((start) => outcome.reason.startsWith(start));
 
 /** A leg's call as it ran. */
 function fed({ call, feeds = [] }: Leg, outputs: Output[]): Uint8Array {
@@ -45,7 +46,7 @@ export function belongs(subject: Subject, { transaction: t, receipt: { outcome, 
   const isSubject = (value: unknown) => value instanceof Address && value.equals(subject.account);
   if (subject.reference) {
     const unused = outcome.status !== "applied" && part === nodePart && orderingCodes.includes(outcome.code) && !marks?.usedReference;
-    return !unused && t.reference === subject.reference && isSubject(t.parties[0]?.account ?? t.sender);
+    return !unused && hasReference(t, subject.account, subject.reference);
   }
   if (isSubject(t.sender) || t.parties.some((party) => isSubject(party.account))) return true;
   return outcome.status === "applied" && [

@@ -58,6 +58,20 @@ function sameCall(sdk, shown, proven) {
   }
 }
 
+const bytesOf = base64 => Uint8Array.from(atob(base64), c => c.charCodeAt(0));
+
+// provenBody returns the transaction of a receipt. A node that serves no history, as without a quorum, has sent its bytes.
+async function provenBody(sdk, client, t, receipt) {
+  if (t.bytes) {
+    const {id, body} = sdk.decodeTransaction(bytesOf(t.bytes));
+    expectSame({ID: [id, receipt.id]});
+    return body;
+  }
+  const {entries: [entry]} = await client.history({account: sdk.Address.parse(t.sender)}, {cursor: sdk.cursorOf(receipt), limit: 1, ...limits});
+  if (entry?.receipt.id !== t.id) throw new Error('the transaction is not in the history of that sender.');
+  return entry.transaction;
+}
+
 // verifyTransaction has the calls and the memo drawn again from the proven bytes.
 export const verifyTransaction = (t, network, showCharge, showProven) => verdict(async ({sdk, client}) => {
   const receipt = await client.receipt(t.id, limits);
@@ -66,9 +80,8 @@ export const verifyTransaction = (t, network, showCharge, showProven) => verdict
   expectSame({outcome: [t.state, status], height: [t.height, receipt.height], leg: [t.leg ?? 0, leg], code: [t.code, code], reason: [t.reason, reason]});
   if (!t.sender || status === 'refused' || status === 'expired') return 'the outcome. The rest is this node’s word';
 
-  const {entries: [entry]} = await client.history({account: sdk.Address.parse(t.sender)}, {cursor: sdk.cursorOf(receipt), limit: 1, ...limits});
-  if (entry?.receipt.id !== t.id) throw new Error('the transaction is not in the history of that sender.');
-  const {sender, reference, legs, memo} = entry.transaction;
+  const body = await provenBody(sdk, client, t, receipt);
+  const {sender, reference, legs, memo} = body;
   expectSame({'sender': [t.sender, sender.hex], 'reference': [t.reference, reference], 'number of legs': [t.legs?.length, legs.length]});
   // The node shows a call with its fed values, and only the receipt of a transaction that applied has those.
   const kit = legs.every(({application, feeds}) => !network.singlesOnly?.includes(application) && (status === 'applied' || feeds.length === 0));
@@ -83,7 +96,7 @@ export const verifyTransaction = (t, network, showCharge, showProven) => verdict
     ...t, memo: memo.length > 0 && printable(JSON.stringify(sdk.textOf(memo))),
     legs: t.legs.map((leg, i) => ({...leg, call: kit ? printable(calls[i]) : leg.call})),
   });
-  client.charge(receipt, entry.transaction, limits).catch(noteFailure).then(credit => showCharge(credit, client.showsRows(receipt, entry.transaction)), () => {});
+  client.charge(receipt, body, limits).catch(noteFailure).then(credit => showCharge(credit, client.showsRows(receipt, body)), () => {});
   return `${kit ? 'the outcome, the parties and the calls' : 'the outcome and the parties'}, with any memo. The rest is this node’s word`;
 });
 
@@ -109,7 +122,7 @@ export const verifyReads = reads => verdict(async connected => {
     const values = answer.valueText ? sdk.decodeValues(bytes) : [];
     const [what, valueText] = [`value in ${application}`, values.map(showValue).join(' ')];
     expectSame({[what]: sameCall(sdk, answer.valueText ?? '', values.map(sdk.showValue).join(' '))});
-    expectSame({[what]: [sdk.hex(Uint8Array.from(atob(answer.value ?? ''), c => c.charCodeAt(0))), sdk.hex(bytes)]});
+    expectSame({[what]: [sdk.hex(bytesOf(answer.value ?? '')), sdk.hex(bytes)]});
     if (values.length === 0) return;
     const fields = await label(await provenSchema(client, application) ?? {}, asked, values, showValue, asset => {
       const issuer = issuerOf(connected, asset);
