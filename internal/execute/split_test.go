@@ -256,6 +256,39 @@ func TestAFalseSplitDoesNotHideTheEvidenceOfADispute(t *testing.T) {
 	})
 }
 
+// The search for a dissent's transaction takes a second here, since no peer answers it.
+func TestADissentNeverShowsTheEvidenceOfASplit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		odd := c.nodes[2]
+		odd.restart("a", wrongVault(500))
+		time.Sleep(5 * time.Second)
+		c.nodes[3].process("a").stall(20 * time.Second)
+		ids := c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		m := c.propose(0)
+		c.votes(0, m)
+		time.Sleep(10 * time.Second)
+		split := c.expectAlarm(odd, 1, ids[0]).Evidence
+		for _, n := range c.nodes {
+			n.services.Range(func(topic, _ any) bool {
+				n.Serve(topic.(mesh.Topic), func(ctx context.Context, _ mesh.Peer, _ []byte) ([]byte, error) {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				})
+				return true
+			})
+		}
+		go c.commit(m)
+		for range 50 {
+			if s := odd.Status().Applications[partOf("a")]; s.Dissenting && s.Alarm != nil && s.Alarm.Evidence == split {
+				t.Errorf("the dissent has the alarm %+v", s.Alarm)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		c.expectAlarm(odd, 1, format.ID{})
+	})
+}
+
 // proposeAnew has validator 0 propose a new cut.
 func (c *cluster) proposeAnew(number int, voters []*node) (m *format.Manifest, votes int64) {
 	c.submit(touching("b"))

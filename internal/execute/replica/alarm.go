@@ -52,6 +52,9 @@ func (r *Replica) WatchReports() {
 
 // watchAlarm needs the lock held.
 func (r *Replica) watchAlarm() {
+	if r.dissent != 0 {
+		return
+	}
 	inputs := r.tally().Disputed()
 	message := disputeMessage
 	if r.split.shown && (len(inputs) == 0 || r.splitOutlasts(inputs)) {
@@ -59,11 +62,11 @@ func (r *Replica) watchAlarm() {
 	} else if len(inputs) > 0 && r.alarm != nil && r.alarm.ofSplit {
 		r.alarm = nil // The dispute may be on another step, and a liar may have staged the split.
 	}
-	if len(inputs) == 0 && r.dissent == 0 {
+	if len(inputs) == 0 {
 		r.alarm = nil
 	}
 	// A quarantined bundle's alarm gives way to that of singles, which stay queued until the application is mended.
-	if r.alarm != nil && (!r.alarm.ofLegs || r.dissent != 0) || r.session == nil {
+	if r.alarm != nil && !r.alarm.ofLegs || r.session == nil {
 		return
 	}
 	s := r.session
@@ -196,6 +199,9 @@ func (r *Replica) publish(ctx context.Context, message string, e evidence, copie
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.dissent != 0 && message != dissentMessage {
+		return
+	}
 	r.alarm = &Alarm{Height: height, Transaction: e.Transaction, Evidence: path, ofSplit: message == splitMessage}
 	r.alarm.ofLegs = r.history.Book().Quarantine() && message == disputeMessage && endsWithLegs(copies)
 }
