@@ -139,7 +139,7 @@ async function rollBack(x, n, backup, restore, rule, attempts = 1) {
       await sleep(400);
       for (let height = x.load.height + 1, end = Date.now() + 24000; Date.now() < end; ) { // until it is the witness's turn to propose, for 24 terms at most
         const { reply } = await x.load.ask(witness, "GetRoots", { height, proof: {} });
-        if (reply && height++ >= x.load.height && W.firstProposer(x.genesis, W.readCertificate(W.b64(reply.certificate.encoding), x.genesis, x.load.hash)) === witness.name) break;
+        if (reply && height++ >= x.load.height && W.firstProposer(x.genesis, W.readCertificate(W.b64(reply.certificate.encoding), () => x.genesis.validators, x.load.hash)) === witness.name) break;
       }
       await x.setLinks(apart); await sleep(1500);
       await down([n]); await restore(backup);

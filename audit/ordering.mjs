@@ -16,6 +16,7 @@ class Table {
     this.open(PUBLIC, 64 * window * prices.row, prices.public_rate);
     for (const v of this.validators) this.open(v.node_key, 0, prices.founder_rate);
     for (const founder of founders) this.open(founder, prices.founder_credit, prices.founder_rate);
+    for (const v of this.validators) if (this.genesis.format >= 3 && !this.rows.has(v.operator)) this.open(v.operator);
   }
   nextHeight() {
     this.height++;
