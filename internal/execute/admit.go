@@ -23,10 +23,7 @@ func (e *TurnedAwayError) Error() string { return e.Outcome.String() }
 func (x *Executor) Admit(txs []*format.Tx) []error {
 	errs := make([]error, len(txs))
 	unready := x.unready(x.source.Newest(), false)
-	chainTime, now := x.current().time, time.Now()
-	if x.config.Now != nil {
-		now = x.config.Now()
-	}
+	chainTime, now := x.current().time, x.config.Clocks.Now()
 	x.stateMu.RLock()
 	defer x.stateMu.RUnlock()
 	for i, tx := range txs {

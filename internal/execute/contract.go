@@ -40,8 +40,8 @@ type Config struct {
 	// Proposes reports whether a validator is the proposer of a round that is
 	// under way or about to be. Only its cuts are worth running ahead, and only its bundles rehearsing.
 	Proposes func(validator mesh.Peer, height format.Height, round int) bool
-	// Now replaces the wall clock where that decides whether a transaction has ended. It may be nil.
-	Now func() time.Time
+	// Clocks tell the door and a proposer whether a transaction has ended. They may be nil.
+	Clocks Clocks
 	// OnFalseReuse is for tests: see [replica.Config].
 	OnFalseReuse func(error)
 
@@ -74,6 +74,8 @@ type Lanes interface {
 	Coming(below []*format.Batch) []*format.Batch
 	// Verified returns the batches that cuts may soon name, and costs far less than Coming.
 	Verified() []*format.Batch
+	// Unordered returns all that any cut could name now.
+	Unordered() []*format.Batch
 
 	// LeftOut returns when the oldest batch arrived that a cut should have had and has not, or the zero time.
 	LeftOut(cut []*format.Batch) time.Time

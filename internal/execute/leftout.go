@@ -19,10 +19,11 @@ func (x *Executor) LeftOut(height format.Height) time.Time {
 	}
 	// This node has cut all that it could. A lane's owner can have more cleared just afterwards.
 	var since time.Time
+	overdue := x.overdueAt(height, above.before.Time, x.config.Clocks.Now(), 1)
 	if !x.acceptedOwn.Load() {
-		since = x.lanes.LeftOut(above.below.batches)
+		since = x.lanes.LeftOut(x.withOverdue(overdue, above.below.batches))
 	}
-	neglected := above.neglected()
+	neglected := above.neglected(overdue.time())
 	before := x.neglectedSince
 	x.neglectedSince = map[format.Part]time.Time{}
 	for part := range neglected.All() {
@@ -39,7 +40,7 @@ func (x *Executor) LeftOut(height format.Height) time.Time {
 
 // neglected returns the applications in which the megablock below has settled no segment although a quorum has
 // run one, or no leg although a bundle waits that this node could run.
-func (h *openHeight) neglected() (apps bundle.Set) {
+func (h *openHeight) neglected(lateAt int64) (apps bundle.Set) {
 	now, cancel := context.WithCancel(context.Background())
 	cancel()
 	var ready, legless bundle.Set
@@ -60,7 +61,7 @@ func (h *openHeight) neglected() (apps bundle.Set) {
 		if legless.Within(apps) {
 			break
 		}
-		if b.Apps.Within(ready) && !b.IsLate(h.before.Time) && !slices.Contains(h.before.Overruns, b.Position) {
+		if b.Apps.Within(ready) && !b.IsLate(lateAt) && !slices.Contains(h.before.Overruns, b.Position) {
 			apps |= b.Apps & legless
 		}
 	}

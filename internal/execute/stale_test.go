@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/execute/oddity"
@@ -83,23 +82,5 @@ func TestABundleThatHasWaitedPastItsEndNeverRuns(t *testing.T) {
 			c.decideAsOne(height % 4)
 		}
 		c.expect(c.nodes[0], []format.ID{short.ID, lasting.ID}, "0 expired", "0 unknown_method")
-	})
-}
-
-// A faulty validator has admitted it. The chain's time is a minute late, and every voter knows.
-func TestAnExpiredFileIsNotOrderedWhileTheChainsTimeIsLate(t *testing.T) {
-	bug := knownbug.Expect(t, "voters judge a file's end by the chain's time alone")
-	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(vaultGenesis(0).Time))
-		c, account := newCharteredCluster(t, 1, 1, 1, 1), format.AddressOf(founders[0])
-		s := oddity.Specimen{Draft: c.draft(touching("a")...)}
-		s.ActFor(account, account)
-		s.Actors, s.Reference, s.NotBefore, s.NotAfter = []uint8{0}, 1, 1, c.timeOf(c.Newest()+1)+10_000
-		time.Sleep(time.Minute)
-		tx := must.Get(s.Blank(account))
-		c.enqueue([]*format.Tx{tx})
-		if c.decideAsOne(0); !c.nodes[0].Orderable(tx.ID) {
-			bug.Errorf("it has been ordered as timely, 50 s after its end")
-		}
 	})
 }

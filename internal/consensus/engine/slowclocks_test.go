@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
 )
 
@@ -154,5 +155,26 @@ func TestATimeThatIsAheadWaitsForTheClocks(t *testing.T) {
 		if lag := a.lagSoon(t); lag.Abs() > clockSlack {
 			t.Errorf("the chain's time is %v ahead", -lag)
 		}
+	})
+}
+
+// Its validator refuses the files that have ended by that clock, so the others must know not to propose them.
+func TestAFastClockCountsOnlyWhileEveryQuorumNeedsIt(t *testing.T) {
+	t.Parallel()
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.seats[3].skew = time.Hour
+		check := func(when string, now, latest time.Duration) {
+			must.Get(a.seats[0].Await(t.Context(), a.seats[0].Newest()+2*clockHeights))
+			if a, b := time.Until(a.seats[0].Now()), time.Until(a.seats[0].Latest()); (a-now).Abs() > time.Second || (b-latest).Abs() > time.Second {
+				t.Errorf("%s, a quorum's clocks lead by %v and the furthest by %v", when, a, b)
+			}
+		}
+		a.start(0, 1, 2, 3)
+		check("with all up", 0, time.Hour)
+		a.stop(2)
+		check("beside an outage", time.Hour, time.Hour)
+		a.start(2)
+		a.stop(3)
+		check("once the fast one is down", 0, 0)
 	})
 }

@@ -170,7 +170,7 @@ func (s *Scheduler) job(b *bundle.Bundle) *job {
 
 func (s *Scheduler) rank(j *job) rank {
 	switch {
-	case j.Settled() || !j.Apps.Within(s.ready) || j.IsLate(s.ordering.Time):
+	case j.Settled() || !j.Apps.Within(s.ready) || j.IsLate(max(s.ordering.Time, s.limits.Now)):
 		return done
 	case j.least != usual:
 		return j.least

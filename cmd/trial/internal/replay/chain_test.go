@@ -101,6 +101,8 @@ func (*stage) Waiting(int, int, []*format.Batch) int { return 0 }
 
 func (*stage) Verified() []*format.Batch { return nil }
 
+func (*stage) Unordered() []*format.Batch { return nil }
+
 func (*stage) Coming([]*format.Batch) []*format.Batch { return nil }
 
 func (s *stage) Cut(int, int, []*format.Batch) format.Cut {
