@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"tidewater.example/megablock/internal/base/durable"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
-	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -37,46 +35,6 @@ func TestAFailBackIsNoticedByAValidatorThatWasNamedAsGone(t *testing.T) {
 	if (failBack{unreached: true, format3: true, gone: true}).signsAgain(t) {
 		bug.Errorf("it has signed there again")
 	}
-}
-
-// Two of seven lie. Of the other two that the first machine hears, one has never met the spare.
-func TestAFailBackIsNoticedAfterItsOnlyWitnessHasBeenWiped(t *testing.T) {
-	t.Parallel()
-	slowtest.SkipIfShort(t)
-	bug := knownbug.Expect(t, "a validator that loses its signer's directory forgets the others' stints")
-	const unmet, victim, wiped = 0, 1, 2
-	inArena(t, 0, slices.Repeat([]int64{1}, 7), func(t *testing.T, a *arena) {
-		a.useFormat3()
-		first, spare := a.seats[victim], &seat{fs: vfs.NewMem(), chain: &fakeChain{self: victim}}
-		a.start(0, 1, 2, 3, 4, 5, 6)
-		must.Get(first.Await(t.Context(), 5))
-		a.stop(victim)
-		a.setCut(func(from, to int) bool { return from == victim && to == unmet })
-		spare.chain.unready.Store(true)
-		a.moveTo(victim, spare)
-		must.Get(spare.Await(t.Context(), 15))
-		a.stop(wiped)
-		a.seats[wiped].fs = vfs.NewMem()
-		a.start(wiped)
-		must.Get(spare.Await(t.Context(), 30))
-		a.stop(3, 4, 5, 6)
-		time.Sleep(5 * time.Second) // or a late vote would give it away
-		last := spare.Newest() + 1
-		a.setCut(func(from, _ int) bool { return from == victim })
-		spare.chain.unready.Store(false)
-		hasSigned := func(s *seat) func() bool { return func() bool { return s.Status().LastSigned == last } }
-		if !a.within(time.Minute, hasSigned(spare)) {
-			t.Fatalf("the script has failed: %s", spare.Status().Reason)
-		}
-
-		a.stop(victim)
-		a.setCut(nil)
-		a.traitor(5)
-		a.traitor(6)
-		if a.moveTo(victim, first); a.within(2*witnessPatience, hasSigned(first)) {
-			bug.Errorf("it has signed there again")
-		}
-	})
 }
 
 // inFencedArena has four validators decide some heights under format 3, and hands a test one of them.

@@ -36,6 +36,8 @@ type ownStint struct {
 	signed wire.Stint
 	by     ed25519.PrivateKey
 	told   map[int]wire.Stint // by validator: that of the last greeting which it has answered
+	// answeredIn is, by validator, the number of its own stint at that answer: see hearsay.go.
+	answeredIn map[int]uint64
 }
 
 func (o *ownStint) get() stint {
@@ -54,15 +56,6 @@ func (v *voter) signedStint() wire.Stint {
 		copy(o.signed.Signature[:], ed25519.Sign(key, o.signed.SignBytes(v.engine.chainID)))
 	}
 	return o.signed
-}
-
-// count lets the answer to a greeting count, unless the stint that it named has ended.
-func (o *ownStint) count(validator int, named wire.Stint, answer func()) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.told[validator] = named; named.Number == o.Number {
-		answer()
-	}
 }
 
 // owesStint reports whether a validator has yet to be greeted with this run's stint, as it is now.

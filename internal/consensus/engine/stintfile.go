@@ -28,7 +28,7 @@ type stintFile struct {
 }
 
 type traces struct {
-	stints [][]wire.Stint  // by validator: the last with which it has greeted this one. They are unchecked.
+	stints [][]wire.Stint  // by validator: the last with which it has greeted this one, unchecked, or that others have passed on
 	fences []format.Height // by validator: see fence.go
 	own    uint64          // the last stint in which this machine has had a memo
 }
@@ -94,6 +94,36 @@ func (f *stintFile) exchange(ctx context.Context, validator int, s wire.Stint) (
 		return slices.Contains(f.saved.stints[validator], s)
 	})
 	return others, err
+}
+
+// learn takes stints that others have passed on, and returns once none of them would be news after a power loss.
+func (f *stintFile) learn(ctx context.Context, all []wire.Hearsay) error {
+	return f.change(ctx, func() (isSaved bool) {
+		isSaved = true
+		for _, h := range all {
+			if kept := f.heard.stints[h.Validator]; h.Number > newestOf(kept).Number {
+				f.heard.stints[h.Validator] = appendBounded(slices.Clone(kept), h.Stint, wire.KeptStints)
+			}
+			isSaved = isSaved && h.Number <= newestOf(f.saved.stints[h.Validator]).Number
+		}
+		return isSaved
+	})
+}
+
+// newestOf returns the stint with the highest number, as it was last signed.
+func newestOf(stints []wire.Stint) (newest wire.Stint) {
+	for _, s := range stints {
+		if s.Number >= newest.Number {
+			newest = s
+		}
+	}
+	return newest
+}
+
+func (f *stintFile) newest(validator int) wire.Stint {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return newestOf(f.heard.stints[validator])
 }
 
 // raise returns once a validator's fence would be at least so high after a power loss.

@@ -75,3 +75,27 @@ func readFence(r *codec.Reader) (fence format.Height) {
 	}
 	return fence
 }
+
+// Hearsay is a stint that a peer passes on.
+type Hearsay struct {
+	Validator int
+	Stint
+}
+
+// hearsayMark begins the optional end of an answer, after what [fenceMark] begins.
+const hearsayMark = 'H'
+
+func (h Hearsay) append(b []byte) []byte { return h.Append(codec.AppendUint(b, h.Validator)) }
+
+func readHearsay(r *codec.Reader) (all []Hearsay) {
+	if !r.Skip(hearsayMark) {
+		return nil
+	}
+	all = codec.List(r, format.MaxValidators, ed25519.SignatureSize, "stints", func(r *codec.Reader) Hearsay {
+		return Hearsay{readValidator(r), readStint(r)}
+	})
+	if len(all) == 0 {
+		r.Fail("no stints")
+	}
+	return all
+}
