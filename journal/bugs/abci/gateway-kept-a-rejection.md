@@ -21,3 +21,13 @@ If no simulation was possible, a receipt with code 32 still leaves the fate unkn
 So a rejection is the result as of the lookup, as on the application's own chain.
 
 **Tests.** `TestARejectedTransactionThatAStrangerHasAppliedIsNotCalledFailed`, `TestBytesThatMayHaveAppliedBeforeTheirBroadcastAreNotCalledFailed`, `TestAnUnpaidFeeIsNotPublished`, `TestAnotherModulesCode32IsNoWrongSequence`.
+
+## Two more ways
+
+A model-run test at 9270abea found both.
+
+**A repeat was refused with code 32, although a copy had applied** (jetty-1). The first broadcast had outlasted its caller, so nobody had searched. The simulation then refused the repeat, and a refusal was never searched for.
+The gateway now searches before it refuses bytes that it has itself published. Test: `TestARepeatIsNotRefusedOnceACopyHasApplied`.
+
+**An unordered payment that had applied was called rejected** (jetty-6). The SDK's simulation does not know whether such a one has run, so its success showed nothing about earlier copies.
+A lookup of a rejected one now says that its fate is unknown, unless it finds the copy. Test: `TestAnUnorderedPaymentThatMayHaveAppliedIsNotCalledFailed`.

@@ -36,7 +36,7 @@ func resultOf(tx types.Tx, receipt *client.Receipt) *results.ResultTx {
 // fate returns the result of a finished delivery, as of now. A broadcast's code, like CheckTx's, says nothing of copies from before the first broadcast.
 // A lookup's must hold for those too.
 func (g *gateway) fate(ctx context.Context, d *delivery, isLookup bool) (*results.ResultTx, error) {
-	if d.err != nil || d.result.Height == 0 || d.result.TxResult.IsOK() {
+	if d.err != nil || d.result.Height == 0 && !d.isRepeat || d.result.TxResult.IsOK() {
 		return d.result, d.err
 	}
 	err := g.seekCopy(ctx, d)
@@ -45,6 +45,7 @@ func (g *gateway) fate(ctx context.Context, d *delivery, isLookup bool) (*result
 		return applied, nil
 	case err != nil:
 		return nil, fmt.Errorf("the fate of %X is %w, since the search for a copy that has applied is not done (%w): ask again. Its own %s", d.hash, errUnknown, err, d.result.TxResult.Log)
+	case d.result.Height == 0:
 	case d.isCosmos && !d.copies.fresh.Load() && (isLookup || d.result.TxResult.Code == codeWrongSequence && !d.foreseen):
 		return nil, fmt.Errorf("the fate of %X is %w, since the same bytes may have applied before %s", d.hash, errUnknown, d.result.TxResult.Log)
 	}

@@ -12,10 +12,10 @@ import (
 
 // What the gateway knows of the Cosmos SDK. The fields are those of cosmos.tx.v1beta1.
 const (
-	bodyField, authInfoField      = 1, 2 // of TxRaw
-	timeoutHeightField            = 3    // of TxBody
-	signerInfosField              = 1    // of AuthInfo
-	publicKeyField, sequenceField = 1, 3 // of SignerInfo
+	bodyField, authInfoField           = 1, 2 // of TxRaw
+	timeoutHeightField, unorderedField = 3, 4 // of TxBody
+	signerInfosField                   = 1    // of AuthInfo
+	publicKeyField, sequenceField      = 1, 3 // of SignerInfo
 
 	simulatePath      = "/app/simulate"
 	sdkCodespace      = "sdk"
@@ -49,6 +49,8 @@ type terms struct {
 	sequence uint64
 	// lastHeight is the last that may order it, or zero if any may.
 	lastHeight format.Height
+	// unordered means that it has no sequence to take, and that no simulation tells whether it has applied.
+	unordered bool
 }
 
 func termsOf(tx []byte) terms {
@@ -62,6 +64,7 @@ func termsOf(tx []byte) terms {
 		return terms{}
 	}
 	t := terms{isCosmos: true, sequence: numberIn(signerInfos[0], sequenceField), lastHeight: format.Height(numberIn(bodies[len(bodies)-1], timeoutHeightField))}
+	t.unordered = numberIn(bodies[len(bodies)-1], unorderedField) != 0
 	for _, info := range signerInfos {
 		keys := messagesIn(info, publicKeyField)
 		if len(keys) != 1 {

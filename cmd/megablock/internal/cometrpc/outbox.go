@@ -33,6 +33,8 @@ type delivery struct {
 	begun   bool                  // guarded by the outbox's lock
 	setback atomic.Pointer[error] // why the last attempt brought no receipt
 	copies  *search
+	// isRepeat is whether an earlier envelope of these bytes was rejected, which has made them public.
+	isRepeat bool
 
 	done chan struct{} // closed when the fields below are set
 	// result has no height if the transaction was refused, and so not sent.
@@ -68,7 +70,7 @@ func (o *outbox) post(tx types.Tx) (*delivery, error) {
 		}
 		return known, nil
 	} else if known != nil {
-		d.copies = known.copies
+		d.copies, d.isRepeat = known.copies, true
 	}
 	if len(o.pending) == maxPending {
 		return nil, errFull

@@ -59,7 +59,7 @@ func (g *gateway) check(d *delivery) (refusal abcitypes.ExecTxResult, _ error) {
 	switch {
 	case err != nil:
 	case tookSequence(simulated):
-		d.copies.fresh.Store(true)
+		d.copies.fresh.Store(!d.unordered)
 	case mayApplyLater(simulated):
 		return refuse(simulated.Code, simulated.Log)
 	default:

@@ -35,6 +35,7 @@ type payment struct {
 	sequence   int
 	lastHeight format.Height
 	hidesKey   bool
+	unordered  bool // it spends no sequence, and no simulation knows whether it has applied
 	memo       string
 	// failsIn is where it gets another module's code 32: in its "message", or in a "decorator" before that.
 	failsIn string
@@ -87,7 +88,11 @@ func (c *chain) sign(p payment) types.Tx {
 	if !p.hidesKey {
 		signer = append(field(1, []byte(p.account)), signer...)
 	}
-	tx := slices.Concat(field(1, append(field(2, []byte(p.memo)), number(3, uint64(p.lastHeight))...)), field(2, field(1, signer)), field(3, []byte(p.account)))
+	body := append(field(2, []byte(p.memo)), number(3, uint64(p.lastHeight))...)
+	if p.unordered {
+		body = append(body, number(4, 1)...)
+	}
+	tx := slices.Concat(field(1, body), field(2, field(1, signer)), field(3, []byte(p.account)))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.payments[string(tx)] = p
@@ -133,10 +138,14 @@ func (c *chain) execute(p payment) format.Outcome {
 	switch {
 	case p.sequence != c.sequences[p.account] || p.failsIn != "":
 		return format.Outcome{Status: format.Rejected, Code: "abci_32", Reason: "the application returned code 32"}
+	case p.unordered && slices.Contains(c.applied, p):
+		return format.Outcome{Status: format.Rejected, Code: "abci_18", Reason: "the application returned code 18"}
 	case c.poor:
 		return format.Outcome{Status: format.Rejected, Code: "abci_5", Reason: "the application returned code 5"}
 	}
-	c.sequences[p.account]++
+	if !p.unordered {
+		c.sequences[p.account]++
+	}
 	c.applied = append(c.applied, p)
 	return format.Outcome{Status: format.Applied}
 }
@@ -445,5 +454,32 @@ func TestABroadcastThatWasOvertakenGoesFirst(t *testing.T) {
 			synctest.Wait()
 		}
 		callers.Wait()
+	})
+}
+
+func TestARepeatIsNotRefusedOnceACopyHasApplied(t *testing.T) {
+	onChain(t, func(c *chain) {
+		p := payment{account: "alice"}
+		c.delay = func(payment) time.Duration { return 2 * patience }
+		c.broadcast(c.sign(p), "may still apply")
+		c.mu.Lock()
+		c.run(p)
+		c.mu.Unlock()
+		time.Sleep(2 * patience)
+		c.pruned = true
+		c.broadcast(c.sign(p), "is unknown")
+		c.pruned = false
+		c.broadcast(c.sign(p), "code 0")
+	})
+}
+
+func TestAnUnorderedPaymentThatMayHaveAppliedIsNotCalledFailed(t *testing.T) {
+	onChain(t, func(c *chain) {
+		p := payment{account: "alice", unordered: true}
+		tx := c.sign(p)
+		c.run(p)
+		time.Sleep(2 * interval)
+		c.broadcast(tx, "code 18")
+		c.lookUp(tx, "is unknown")
 	})
 }
