@@ -37,8 +37,8 @@ func TestAnABCIApplicationFromTheCommandLine(t *testing.T) {
 	receipt := RunJSON[struct{ Height int }](t, command("tx --from alice kv name=satoshi")...)
 	WantText(t, Run(t, command(fmt.Sprint("query --unproven kv name --height ", receipt.Height))...), `"satoshi"`)
 	RunFailing(t, "kv gives no proofs", command("query kv name")...)
-	RunFailing(t, "abci_screened", command("tx --from alice kv nonsense")...)
-	RunFailing(t, "abci_screened", command("tx --from alice kv name:crash")...)
+	RunExiting(t, 3, "abci_screened", command("tx --from alice kv nonsense")...)
+	RunExiting(t, 3, "abci_screened", command("tx --from alice kv name:crash")...)
 	RunFailing(t, "kv takes no part in bundles", command("tx --from alice ledger burn USD 1, kv name=bundled")...)
 }
 
