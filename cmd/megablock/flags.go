@@ -77,7 +77,8 @@ func checkFlag(all *pflag.FlagSet, f *pflag.Flag, given, args []string) error {
 			return fmt.Errorf("write it in decimal digits alone, not as %s", text)
 		}
 	}
-	if kind, _ := pflag.UnquoteUsage(f); !isList && (kind == "file" || kind == "directory" || kind == "unix:PATH") {
+	isURL := f.Name == "database" && strings.Contains(f.Value.String(), "://") // Its escapes look like a variable of Windows.
+	if kind, _ := pflag.UnquoteUsage(f); !isList && !isURL && (kind == "file" || kind == "directory" || kind == "unix:PATH") {
 		return usertext.CheckPath(strings.TrimPrefix(f.Value.String(), "unix:"))
 	}
 	return nil

@@ -301,3 +301,11 @@ func TestAValueThatAsksForHelpIsNoPayment(t *testing.T) {
 		d.want(0, "Usage", line)
 	}
 }
+
+func TestTheEscapesOfADatabasesURLAreNoVariables(t *testing.T) {
+	for place, taken := range map[string]bool{"postgres://books:p%C3%A4ss@db.example/b%C3%BCcher": true, "%HOME%/index.db": false} {
+		if guarded("index", "--database", place) != taken {
+			t.Errorf("%s: want taken to be %v", place, taken)
+		}
+	}
+}

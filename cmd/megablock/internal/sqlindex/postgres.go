@@ -23,6 +23,7 @@ func openPostgres(url string, writes bool) (*sql.DB, error) {
 		return nil, err
 	}
 	config.RuntimeParams["client_encoding"] = "UTF8"    // whatever the role's or the database's default is
+	config.RuntimeParams["DateStyle"] = "ISO"           // likewise, since results come as text
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec // A named statement would outlive its transaction, and so clash behind a pooler.
 	if writes && config.ValidateConnect == nil {        // Among several hosts, it takes the primary.
 		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite

@@ -45,6 +45,13 @@ func TestPostgreSQLAsPeopleSetItUp(t *testing.T) {
 		must.Do(open(url).write(t.Context(), batchOf(1, settled("Zürich", issue(1)))))
 		wantCell(t, d, "SELECT length(memo) FROM transactions", "6")
 	})
+	t.Run("another style of dates", func(t *testing.T) {
+		must.Get(d.db.Exec("ALTER ROLE test SET DateStyle = 'German'"))
+		var at time.Time
+		if err := open(url).db.QueryRow("SELECT time FROM megablocks").Scan(timeScanner{&at}); err != nil {
+			t.Error(err)
+		}
+	})
 	t.Run("a server that has yet to start", func(t *testing.T) {
 		var dials atomic.Int64
 		config := must.Get(pgx.ParseConfig(url))
