@@ -208,3 +208,23 @@ func TestThePageSaysThatAChargeBeforeFormat3MayLackARow(t *testing.T) {
 		}
 	}
 }
+
+func TestThePageCallsNoKeyAbsentThatItHasMisspelt(t *testing.T) {
+	browser := findBrowser(t)
+	applications := BuiltIn("ledger")
+	applications[0].SinglesOnly = true
+	n := NewNetworkOf(t, applications, 1)
+	Start(n.Nodes...)
+	AwaitReady(n.Nodes...)
+	n.Nodes[0].AwaitHeight(n.AwaitCharter(func(c *genesis.Charter) bool { return c.Applications[0].Schema != format.Hash{} }).Start)
+	p, alice := openTab(t, browser, "http://"+n.Nodes[0].API), format.AddressOf(Alice).Checksummed()
+	for _, c := range []struct{ key, want string }{
+		{"account @" + alice, "USD"},
+		{"account " + alice, "An address begins with @"},
+		{"account @" + format.Address{9}.String(), "no such key"},
+		{"account @" + alice + " USD", "That is written"},
+	} {
+		p.evaluate("location.hash = %q", "#/state/ledger "+c.key)
+		p.see("#detail", c.want)
+	}
+}

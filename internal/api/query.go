@@ -67,7 +67,8 @@ func (s *Server) Query(ctx context.Context, request *connect.Request[apiv1.Query
 	if err != nil {
 		return nil, err
 	}
-	if readable && s.history.Book().Network().Applications[part].SinglesOnly { // It would be asked for another key, and call that absent.
+	// One without a schema would be asked for another key, and call that absent.
+	if readable && s.history.Book().Network().Applications[part].SinglesOnly && s.describeApplication(part).schema == nil {
 		return nil, malformed("%s is singles_only, and is asked in its own bytes: give key or call", request.Msg.GetApplication())
 	}
 	if question.Height, err = s.queryHeight(ctx, part, request.Msg); err != nil {

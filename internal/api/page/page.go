@@ -192,7 +192,7 @@ func (p *page) network(*http.Request) (network, error) {
 	n := network{IntervalMs: p.Genesis.BlockInterval.Milliseconds()}
 	for _, app := range p.History.Book().Network().Applications {
 		n.Applications = append(n.Applications, app.Name)
-		if app.SinglesOnly {
+		if app.SinglesOnly && !p.takesCalls(app.Name) {
 			n.SinglesOnly = append(n.SinglesOnly, app.Name)
 		}
 	}
@@ -229,4 +229,11 @@ func (p *page) latency() (histogram, error) {
 		h.BoundsMs, h.Within = append(h.BoundsMs, int(1000*bucket.GetUpperBound())), append(h.Within, bucket.GetCumulativeCount())
 	}
 	return h, err
+}
+
+// takesCalls reports whether an application has a schema, and so takes calls though it be singles_only.
+func (p *page) takesCalls(application string) bool {
+	charter := p.History.Book().Newest()
+	part := charter.Part(application)
+	return part >= 0 && charter.Applications[part].Schema != format.Hash{} || p.SchemaOf(application) != nil
 }

@@ -26,6 +26,12 @@ function flatten(fields, values, prefix = '', around = () => {}) {
   return flat;
 }
 
+// accepts reports whether some values are all that a table or a query takes.
+export function accepts({untyped, arguments: fields = []}, values) {
+  const rest = [...values];
+  return untyped || (flatten(fields, rest) && rest.length === 0);
+}
+
 // decimal shows every digit that is not a trailing zero, and at least two behind the point.
 function decimal(n, decimals = 0) {
   if (n < 0n) return `-${decimal(-n, decimals)}`;

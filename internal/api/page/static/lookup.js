@@ -3,6 +3,7 @@
 
 import {accountLink, byId, card, fill, heightLink, html, number, plural, readable, short} from './dom.js';
 import {compose} from './compose.js';
+import {accepts} from './label.js';
 import {call, get, persist} from './persist.js';
 import {transactions} from './figures.js';
 import {quorum, signers} from './signers.js';
@@ -222,11 +223,15 @@ async function state(text) {
     answer === read && !network.singlesOnly?.includes(application) && verifyReads([{application, key: question, answer, show: proven => fill(shown, value(proven))}]));
 }
 
-// checkQuestion fails if the application's schema has no table or query by the question's first word.
+// checkQuestion fails if the application's schema has no table or query by the question's first word, or none that takes the rest.
 async function checkQuestion(application, question) {
   const {schema} = await call('GetSchema', {application}).catch(() => ({}));
   if (!schema) return;
   const {tables = [], queries = []} = JSON.parse(schema);
   const [asked, names] = [question.split(/\s/)[0], [...tables, ...queries].map(entry => entry.name)];
   if (!names.includes(asked)) throw new Error(`${application} has no table or query “${asked}”. It has: ${names.join(', ')}.`);
+  const [entries, {values}] = [[...tables, ...queries].filter(({name}) => name === asked), (await import('./client.js')).parseCall(question)];
+  if (entries.some(entry => accepts(entry, values))) return;
+  const usage = [asked, ...(entries[0].arguments ?? []).map(({name, type}) => `${name}:${type}`)].join(' ');
+  throw new Error(`That is written “${usage}”.${usage.includes(':address') ? ' An address begins with @.' : ''}`);
 }
