@@ -3,6 +3,8 @@ package followers
 import (
 	"encoding/hex"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -57,6 +59,27 @@ func TestAFollowerGetsItsNextPassFromAnotherValidator(t *testing.T) {
 	Start(f)
 	sponsor := format.AddressOf(validators[1].Key(validators[1].Home.NodeKeyFile()))
 	Await(t, "a seat by the second validator's pass", func() bool { return passOf(f).Sponsor == sponsor && seated(validators...) > 0 })
+}
+
+// A removed validator that still runs is cut off like this one, and knows no more. Its refusal sends a follower to the others.
+func TestAValidatorThatIsCutOffGivesNoPass(t *testing.T) {
+	validators, f := startWithPass(t, 2)
+	v := validators[0]
+	Await(t, "a first height", func() bool { return strings.Contains(v.Logs(), "the node is ready") })
+	Kill(validators[1])
+	Await(t, "it to refuse", func() bool {
+		body := strings.NewReader(fmt.Sprintf(`{"nodeKey": %q}`, passOf(f).Follower.String()))
+		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+v.API+"/megablock.api.v1.NodeService/GetPass", body))
+		request.Header.Set("Authorization", "Bearer bank")
+		request.Header.Set("Content-Type", "application/json")
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		answer, _ := io.ReadAll(response.Body)
+		return strings.Contains(string(answer), "CATCHING_UP")
+	})
 }
 
 func TestAPassIsNotRenewedWithoutTheCredential(t *testing.T) {

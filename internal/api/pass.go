@@ -27,6 +27,10 @@ func (s *Server) GetPass(ctx context.Context, request *connect.Request[apiv1.Get
 	if p.Member, isMember = strings.CutPrefix(callOf(ctx).holder.Host, memberPrefix); !isMember || s.config.Validator == "" {
 		return nil, refuse(apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER, "only a validator gives passes, and only to those in its api.members")
 	}
+	// One that has been removed may never learn of it, and its passes admit nobody. Before the launch none is current.
+	if err := s.current(); err != nil && s.height() > 0 {
+		return nil, err
+	}
 	if err := s.pay(ctx, polling, passCost); err != nil {
 		return nil, err
 	}

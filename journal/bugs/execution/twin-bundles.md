@@ -15,4 +15,6 @@ No version of the rules can keep an old wrong result, since it came from a pass 
 **Tests.** `TestABundleNeverGetsTheResultOfItsTwin` fails without the fix, with each of four sets of powers. `TestWorkIsReusedForNoRequestThatDiffersInAnyField` varies every field of a request, by reflection.
 `TestTwinsThatDifferInAnyOneFieldGetTheirOwnResults` does so for every field of a transaction. The executor's test clusters compute all reused work again, and fail on a difference.
 `TestNoSenderStopsTheChain` sends twins to four real validators beside the traffic of `workloads/smoke.json`. With the old comparison planted it fails under equal and unequal powers.
+With `-full-traffic`, `TestOthersWaitNoLongerThanWithoutTheHostileSender` runs that workload unchanged, with the sender and without. In one run on three shared cores, none of the others' 1,053 and 1,057 bundles
+waited a height beside it, under equal and unequal powers. Without it 19 and 13 waited one or two, so chance decides more than the sender does.
 The executor's tests also compute every result again in a serial oracle, which now passes growth and actors too.

@@ -12,3 +12,12 @@ To renew on the strength of the old pass would have needed no file. But a pass t
 **Cost.** The follower must be able to read its member's credential. After a change of keys it is unfed for up to 30 s. A pass from an earlier release needs the command once more.
 
 **Tests.** `TestAMembersFollowerOutlivesItsFirstPass`, `TestAFollowerGetsItsNextPassFromAnotherValidator` and `TestAPassIsNotRenewedWithoutTheCredential`.
+
+## Two faults of the renewal
+
+**Found by** a model-run test of the operator's tools at 9270abea (lever-1 and lever-2).
+
+**A removed validator that still ran went on giving passes.** It had not learnt of its removal, so each renewal succeeded, and the follower never asked another. A validator that is not current now gives none, once the chain has begun.
+So nobody gets a pass during a halt. `TestAValidatorThatIsCutOffGivesNoPass` shows it.
+
+**The handbook's backup left out `pass.json`,** so a restored follower never renewed. Its command now takes that file.
