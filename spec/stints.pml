@@ -7,7 +7,7 @@
  * A run needs the answers of a quorum, which with its own and the traitor's is one honest peer. To abstain or recover
  * takes both, or one and a fresh block. A polka without the key takes the prevotes of both, so they save its fence.
  *
- *   WIPED   a peer loses its signer's directory. With four validators it would learn of the spare again, and with seven it need not.
+ *   WIPED   a peer loses its signer's directory, and does not learn of the spare again. hearsay.pml shows when it does.
  */
 #include "common.pml"
 

@@ -24,6 +24,7 @@ The format should change once. So it stayed behind a build tag until it was comp
 | All rows together have a bound on their ranges. | [A record too long to fetch](../bugs/history/record-too-long-to-fetch.md) |
 | A precommit's time carries a fence. This rule and the next change no result, and need every validator to follow them. | [K44](stints.md#the-fence) |
 | No header is refused for its time. | [A slow clock's halt](../bugs/consensus/slow-clocks-stopped-the-time.md) |
+| An answer to a greeting passes on all stints. That changes no result either, but an earlier release could not read it. | [K44](stints.md#hearsay) |
 | A change of council clears the votes. | [tally-2](../bugs/execution/votes-outlasted-their-operators.md) |
 | An operator yields to the council within a height. | [spanner-9](../bugs/execution/operator-overrode-the-council.md) |
 | Those who govern get rows beyond the limit. | [tally-3](../bugs/execution/full-table-shut-out-operators.md) |

@@ -55,14 +55,33 @@ A machine that was only killed must sign once a quorum answers, or one crash bes
 
 A machine that runs on, or is only paused, greets nobody anew, so two machines must still never run at once.
 
+## Hearsay
+
+A peer that loses `signer/`, has it rolled back, or joins later, knew of no earlier stint. With seven validators, two liars and one wipe sufficed.
+
+| Option | Verdict |
+|---|---|
+| Every start without a memo commits a fence. | That keeps each wiped validator out for a turn of all slots, and a spare that the chain needs can commit none. Argued. |
+| A new peer's answer does not count for a memo from before its time. | A validator that was down meanwhile cannot end a halt by returning. Argued. |
+| **Answers pass on everyone's newest stint.** | Built, behind format 3. `spec/hearsay.pml` holds in 300,000 states. |
+
+Such a peer vouches only once a quorum of others has, and those share an honest validator with the spare's. A stint is signed, so no liar can add one.
+The shared validator may meet the spare only later. It then shows the wiped peer's new stint, and the spare takes that peer's old answer back. That is as if the answer had been lost, so it adds no halt.
+
+Two things went wrong on the way.
+
+- An answer that was taken back restarted the wait for witnesses, so a liar with ever new stints could prolong that for good. `TestALiarThatChangesItsStintProlongsNoWait`.
+- The model's first draft let only the spare take answers back, and signed twice after two wipes. The wiped peers must do it too, as they do in the code.
+
+**Cost.** An answer to a greeting is 74 bytes longer for each validator, and one with news waits for a sync at the asker.
+
 ## What is left
 
-A peer that loses `signer/`, has it rolled back, or joins later, knows of no earlier stint. It relearns a fence from the blocks, but a spare that a quorum has answered commits none. With seven validators, two liars and one wipe suffice.
-Three ways were thought through, and none was built.
+- **A wiped peer that comes in by a fresh block** has heard only a blocking share, perhaps of liars and one that never met the spare. To wait for more lets one that votes and never answers keep it out. Not to count its answer is the second option above.
+- **A spare that came in by a fresh block** has left a fence, which a wiped peer relearns only at that slot's next turn. A fence has no signature. Passed on, a liar's would make a mere restart count as a reboot, and so halt a chain that needs it.
+- **A peer that loses only `signer/stints.*`** keeps its memo, and so vouches before it has heard anyone. So does one that comes from a release without that file.
 
-- Every start without a memo commits a fence. That keeps each wiped validator out for a turn of all slots, and a spare that the chain needs can commit none.
-- A new peer's answer does not count for a memo from before its time. Then a validator that was down meanwhile cannot end a halt by returning.
-- Answers pass on everyone's newest stint, and that rule holds only until a quorum's have come. A spare must then also take back the answer of a peer that has restarted since, or a wipe amid its greeting loses the trace. A fence has no signature, so it could not be passed on that way. This is the one to try.
+The last two were argued, and not staged. None is proved to be beyond mending. What could close the first two is a signed trace that blocks must carry, and the precommits' times have no room for one.
 
 ## What a test of the fix found
 

@@ -17,4 +17,9 @@
 Stints left a spare that comes in by a fresh block, and one whose peers then lose `data/`. Under format 3 such a spare now [commits a fence](../../decisions/stints.md#the-fence) first, and peers keep both in `signer/`.
 `TestAFailBackIsNoticedAlthoughOnlyALiarHasMetBothMachines` shows the second signature under format 2, and none under format 3. `TestAKeyIsNotHeldBackByItsOwnFence` and `TestALiarCannotVoidAMemoWithAFence` test that it halts nothing.
 
-**Still open.** `TestAFailBackIsNoticedAfterItsOnlyWitnessHasBeenWiped` is expected to fail. So is `TestAFailBackIsNoticedByAValidatorThatWasNamedAsGone`, which is a limit.
+## A spare whose witness was wiped
+
+Its author saw that the fence left this, and showed it with seven engines in fake time. Answers now [pass on all stints](../../decisions/stints.md#hearsay).
+`TestAFailBackIsNoticedAfterItsOnlyWitnessHasBeenWiped` fails without that, and `TestAFailBackIsNoticedAfterAWitnessHasBeenWipedAmidTheGreeting` also if no answer is taken back.
+
+**Still open.** `TestAFailBackIsNoticedAfterItsWitnessHasComeBackByAFreshBlock` is expected to fail. So is `TestAFailBackIsNoticedByAValidatorThatWasNamedAsGone`, which is a limit.

@@ -24,7 +24,7 @@ The median lies between honest precommits, which are bounded, so the rule guards
 
 The door held back an expired payment by its own clock alone, so a slow one let it in. It now also goes by the time that over a third of the power has shown.
 
-**Not chosen.** To refuse blocks by the wall clock lets one fast clock beside an outage stop the ordering.
+**Not chosen.** To refuse all blocks by the wall clock lets one fast clock beside an outage stop the ordering.
 
 **Cost.** A halt in which most of a quorum restarts is not made up for while that quorum needs a slow clock. The first fix did make up for it, if that clock was refuted.
 Clocks that are fast on over a third of the power have every door hold back the payments that would end within their lead. Liars with over a third can now move the time in one step, where it took 30 s a height.
@@ -39,8 +39,7 @@ Clocks that are fast on over a third of the power have every door hold back the 
 Every clock reads the same in both, so any program gives the chain the same time. If S is an hour or more, only half of the power is fast in the second world, and the time must not move. Then it is an hour late in the first.
 A smaller S needs only a longer halt in the second world. To order nothing instead would let half of the clocks stop the chain. Of the three, only a late time mends itself, once a quorum shows the right one.
 
-**Still open.** Until then an expired payment can apply if a faulty validator admits it, or one with a slow clock that has yet to hear the others vote. That is no limit, and `TestAnExpiredFileIsNotOrderedWhileTheChainsTimeIsLate` is expected to fail.
-Voters could refuse a cut with such a file, as the doors do, and proposers end that lane's run before it. But a lane is a chain, so one file that ends while it waits would hold all behind it for as long as the time is late. That was not built.
+Until then an expired payment could still apply, if a faulty validator admitted it. [Voters now refuse that](expired-file-paid-while-the-time-was-late.md).
 
 **Tests.** `TestClocksBehindTheChainsTimeDoNotStopIt` fails with neither fix. `TestASlowClockDoesNotHelpFastOnesToMoveTheTime`, `TestFastClocksBesideASlowOneDoNotHaltTheChain`, `TestANeededClockThatHasMissedAHaltRefusesNoHeader` and `TestSlowClocksOnHalfOfThePowerDoNotStopTheTimeBesideAnOutage` fail with the first.
 `TestAValidatorWithASlowClockKnowsWhatTimeHasPassed` and `TestADoorWithASlowClockHoldsBackAnExpiredFile` test the door.
