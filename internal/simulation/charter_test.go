@@ -229,6 +229,8 @@ func (s *serial) runNodeLeg(tx *format.Tx, leg int) (code string) {
 	switch method := call.Method; {
 	case method == "adopt" && slot < 0:
 		return format.CodeUnauthorized
+	case method == "adopt" && a.installed != 0 && !slices.Contains([]int{0, len(s.genesis.Applications)}, int(call.Args[1].Data[0])):
+		return format.CodeBadCall // It counts its programs as they were before one was added.
 	case method == "adopt" && a.operators[slot] != 0:
 		return format.CodeExists
 	case method == "adopt":

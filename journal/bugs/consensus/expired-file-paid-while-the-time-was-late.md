@@ -1,8 +1,9 @@
 # An expired payment applied while the chain's time was late
 
-**Found by** the author of [the fix for slow clocks](slow-clocks-stopped-the-time.md), as what that left of watch-1. It was shown with executors in fake time, and never on real processes.
+**Found by** the author of [the fix for slow clocks](slow-clocks-stopped-the-time.md), as what that left of watch-1. A model-run test of the core at 9270abea then found it on real processes with right clocks (abacus-1).
 
 **How it showed.** The chain's time was a minute late, as it can be while a quorum needs a slow clock. A file that had passed a faulty or ignorant door was ordered as timely, 50 s after its end.
+In abacus-1, three outages of 9 s passed for [a slow network](lull-began-anew-on-a-slow-network.md), so one of 40 s went unnoticed, and a payment applied 37 s late.
 
 **Cause.** Only doors looked at a clock.
 
@@ -21,7 +22,7 @@ This had been argued against, since "a lane is a chain" and one file would hold 
 **Cost.** With one of four down and one clock fast, files that would end within its lead are held back. Before, they were paid. That validator sees just what it would if its clock were the only right one.
 The other transactions of a held batch may expire, and their clients send them anew. Only a batch that has waited for a leeway after its admission is held, as in a halt or where a height takes over 5 s. While the chain's time is less than a leeway late, nothing is searched.
 
-**What remains.** A block that got its polka in time is decided however late, since validators are locked on it. A quorum that is all slow or faulty cannot know the time.
+**What remains.** Within the three leeways a file is still judged by the chain's time, which trails by two heights in any case. A block that got its polka in time is decided however late, since validators are locked on it. A quorum that is all slow or faulty cannot know the time.
 
 **Tests.** `TestAnExpiredFileIsNotOrderedWhileTheChainsTimeIsLate` was expected to fail. `TestVotersRefuseAnOverdueFileUnlessItHasAPolka`, `TestAWaitingBundleDoesNotRunPastItsEndWhileTheChainsTimeIsLate`, `TestAnOverdueFileHoldsItsBatchOnlyUntilItExpires`,
 `TestAProposerHeedsALoneClockOnlyAfterRoundsHaveFailed` and `TestAFastClockCountsOnlyWhileEveryQuorumNeedsIt` are new.

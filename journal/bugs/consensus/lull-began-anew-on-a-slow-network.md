@@ -12,7 +12,7 @@ That was not enough: the test failed again at 33f8abca. Doubling took seven or e
 
 A first try raised it at a pause within two heights of the last. A model that read it showed that one halt could do that, so that the next went unnoticed.
 
-**Cost.** After two or three halts with under five quick heights between them, another of up to 43 s goes unnoticed. The bound was 22 s.
+**Cost.** After two or three halts with under five quick heights between them, another of up to 43 s goes unnoticed. The bound was 22 s. An expired payment could apply then, and [now cannot](expired-file-paid-while-the-time-was-late.md) beyond three leeways.
 
 **What stays.** The first six or seven heights after a start order nothing. At 5083a1bd the payment took 20 s.
 
