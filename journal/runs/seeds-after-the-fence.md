@@ -29,3 +29,13 @@ At 7e46250d, under format 3.
 | `handover-chaos` with `WITH_6=1`, seeds 101 to 105 | 5 of 5, with 52 episodes |
 
 No script has a spare that comes in by a fresh block, so the fence was tested only with engines in fake time and in the simulation.
+
+## Once stints were passed on
+
+With the engine of 8aac5e6a, 30,000 more were run: 750116201 to 750132400, 500208401 to 500216800, 10005281 to 10010560, and 120 with turnover, from among 1000010121 to 1000010240 and the same above 1,500 and 1,750 million.
+29,998 passed, and none showed a fork or a second signature.
+
+| Seed | What | Verdict |
+|---|---|---|
+| 10006156 | A dissenter did not vote within 30 s of the calm. Its own copy was still sluggish, at over 2 s a call, and had five heights to run. It agreed 5 s later. | Promise 4 demands that wait. The simulation now allows two such calls for each height that is left. |
+| 1500010202 | A vote for the first charter was ordered after an application had been added, and rejected for its count of programs. | The node is right, and votes anew. The oracle lacked that rule. |
