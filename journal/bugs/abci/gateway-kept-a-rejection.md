@@ -30,4 +30,5 @@ A model-run test at 9270abea found both.
 The gateway now searches before it refuses bytes that it has itself published. Test: `TestARepeatIsNotRefusedOnceACopyHasApplied`.
 
 **An unordered payment that had applied was called rejected** (jetty-6). The SDK's simulation does not know whether such a one has run, so its success showed nothing about earlier copies.
-A lookup of a rejected one now says that its fate is unknown, unless it finds the copy. Test: `TestAnUnorderedPaymentThatMayHaveAppliedIsNotCalledFailed`.
+The fate of a rejected one is now unknown, in a broadcast too, unless the gateway finds the copy. Test: `TestAnUnorderedPaymentThatMayHaveAppliedIsNotCalledFailed`.
+So is that of bytes which were screened out without a simulation, since a ProcessProposal may check sequences (jetty-5). Test: `TestScreenedBytesThatMayHaveAppliedAreNotCalledFailed`.

@@ -42,6 +42,7 @@ type delivery struct {
 	err    error
 	// foreseen is whether its simulation gave the code 32 of another module than the SDK's.
 	foreseen bool
+	screened bool // by the application's ProcessProposal, which gives no code
 }
 
 // An outbox has the transactions whose fate is awaited, and the results of the latest that ran.

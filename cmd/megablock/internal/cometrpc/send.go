@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/abci"
 	"tidewater.example/megablock/internal/base/wait"
 )
 
@@ -30,6 +31,7 @@ func (g *gateway) send(d *delivery) (*results.ResultTx, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.screened = receipt.Outcome.Code == abci.CodeScreened
 	return resultOf(d.tx, receipt), nil
 }
 

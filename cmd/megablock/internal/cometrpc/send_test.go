@@ -55,6 +55,7 @@ type chain struct {
 	poor      bool // nobody can pay a fee
 	closed    bool // no node admits anything
 	blind     bool // no node simulates
+	screens   bool // ProcessProposal checks sequences
 	pruned    bool // no node has the history
 	history   []client.Entry
 	admitted  map[format.ID]chan *client.Receipt
@@ -136,6 +137,8 @@ func (c *chain) History(_ context.Context, q client.HistoryQuery, _ client.ReadO
 func (c *chain) execute(p payment) format.Outcome {
 	c.published = append(c.published, p)
 	switch {
+	case p.sequence != c.sequences[p.account] && c.screens:
+		return format.Outcome{Status: format.Rejected, Code: "abci_screened"}
 	case p.sequence != c.sequences[p.account] || p.failsIn != "":
 		return format.Outcome{Status: format.Rejected, Code: "abci_32", Reason: "the application returned code 32"}
 	case p.unordered && slices.Contains(c.applied, p):
@@ -479,7 +482,18 @@ func TestAnUnorderedPaymentThatMayHaveAppliedIsNotCalledFailed(t *testing.T) {
 		tx := c.sign(p)
 		c.run(p)
 		time.Sleep(2 * interval)
-		c.broadcast(tx, "code 18")
+		c.broadcast(tx, "is unknown")
 		c.lookUp(tx, "is unknown")
+	})
+}
+
+func TestScreenedBytesThatMayHaveAppliedAreNotCalledFailed(t *testing.T) {
+	onChain(t, func(c *chain) {
+		p := payment{account: "alice"}
+		tx := c.sign(p)
+		c.run(p)
+		time.Sleep(2 * interval)
+		c.blind, c.screens = true, true
+		c.broadcast(tx, "is unknown")
 	})
 }
