@@ -90,6 +90,9 @@ func (s *session) conclude(ctx context.Context, r *client.Receipt, v receiptView
 	}
 	holder, reference := v.tx.Reference()
 	if v.ranAsBundle || r.Decides(v.tx) {
+		if slices.ContainsFunc(v.tx.Legs, s.isOwnBytes) {
+			return v, v.published()
+		}
 		return v, v.verdict()
 	}
 	fate, err := s.Reference(ctx, holder, reference, client.ReadOptions{})

@@ -33,6 +33,11 @@ func (s *session) spelling(ctx context.Context, args []string) *genesis.Genesis 
 	})
 }
 
+// isOwnBytes reports whether a leg is an ABCI application's, which means the same in anyone's transaction.
+func (s *session) isOwnBytes(leg format.Leg) bool {
+	return isABCI(s.Network(), leg.App) && (s.Client == nil || !s.chartersHaveSchema(leg.App))
+}
+
 func (s *session) chartersHaveSchema(application string) bool {
 	return slices.ContainsFunc(s.Charters(), func(c *genesis.Charter) bool {
 		part := c.Part(application)

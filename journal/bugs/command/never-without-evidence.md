@@ -12,7 +12,7 @@ Any other receipt leads to a lookup of the reference. The network's failures giv
 A repeat of an applied payment exits with 0, but only if its legs, actors and memo are the same. It costs a duplicate two more round trips.
 
 A file whose time is over stays at 3. That its reference is unused is only the nodes' unsigned word, and to prepare it again with that reference is safe anyway.
-What an ABCI application has run and rejected gives 3 too: a wrong sequence can become right, and the bytes are public (outside-14). So does what it has screened out: a model-run test at 9270abea (jetty-5) had such bytes applied later, under a ProcessProposal that checks sequences. `e2e/abci` now wants that status.
+What an ABCI application has run and rejected gives 3 too: a wrong sequence can become right, and the bytes are public (outside-14). So does what it has screened out: a model-run test at 9270abea (jetty-5) had such bytes applied later, under a ProcessProposal that checks sequences. `e2e/abci` now wants that status. Such bytes that ordering has rejected are public too: `TestOrderingsRejectionOfABCIBytesIsNoNever`.
 
 Tests: `TestARepeatedPaymentHasTheStatusOfTheFirst`, `TestNoMishapSaysNeverOfAPaymentThatHasApplied`, `TestAnABCIApplicationsRejectionIsNoNever` and `TestAFileThatIsSentEarlyStaysInDoubt`.
 `TestNoCommandSaysNeverOfAPaymentThatCanApply` puts seven stories through eleven mishaps on an amended chain. The harness's `Verdicts` then sends all that was signed or sealed, and holds each status against the chain.
