@@ -2,7 +2,9 @@ package abci
 
 import (
 	"errors"
+	"os"
 	"slices"
+	"time"
 )
 
 // An application may come back with less than the journal can make up for. That does not show that its files are gone
@@ -13,6 +15,9 @@ var (
 	errForgotten     = errors.New("the journal does not reach back that far")
 	errRunsOtherwise = errors.New("if the program has been upgraded, start the earlier one again, and have it save")
 )
+
+// snapshotPatience outlasts the node's wait for one chunk.
+const snapshotPatience = 3 * time.Minute
 
 // refill builds the block last from a copy, if the state has no files at all. A copy has all the past that an archive's files had then.
 func (a *Adapter) refill(last int64) error {
@@ -30,22 +35,34 @@ func (a *Adapter) refill(last int64) error {
 	return a.discard(a.previousDir())
 }
 
+// maySkip reports whether a lost state may give way to a snapshot. An archive would lose its past.
+func (a *Adapter) maySkip() bool {
+	return a.settings.Snapshots && !a.config.Strict && !a.config.Archive
+}
+
 // awaitSnapshot stops an application that cannot get to the settled block. The adapter then serves nothing but an import.
 func (a *Adapter) awaitSnapshot(why error) error {
 	a.process.stop()
 	a.config.Logger.Error(errNeedsSnapshot.Error(), "error", why)
+	if err := os.MkdirAll(a.stateDir(), 0o700); err != nil {
+		return err
+	}
 	files, err := listFiles(a.stateDir())
+	a.lastOffer = a.config.clock()
 	a.unusableFiles.Store(&files)
 	return errors.Join(err, a.remove(a.unfinishedCopyDir()))
 }
 
 func (a *Adapter) needsSnapshot() bool { return a.unusableFiles.Load() != nil }
 
-// noticeFiles ends an adapter that waits for a snapshot once other files have turned up, so that its next start tries those. The caller has the turn.
+// noticeFiles ends an adapter that waits for a snapshot once other files have turned up, so that its next start tries those.
+// It also ends one without files to which none is offered, so that it replays. The caller has the turn.
 func (a *Adapter) noticeFiles() {
 	if unusable := a.unusableFiles.Load(); unusable != nil {
 		if files, _ := listFiles(a.stateDir()); !slices.Equal(files, *unusable) {
 			a.fail(errors.New("the application's files have changed, so it starts again"))
+		} else if a.config.clock().Sub(a.lastOffer) >= snapshotPatience && !hasFiles(a.stateDir()) && len(a.copies) == 0 {
+			a.fail(errors.Join(errors.New("no snapshot has come, so the application starts again"), a.journal.setNumber(waitedInVain, 1)))
 		}
 	}
 }

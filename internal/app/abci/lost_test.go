@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/knownbug"
@@ -142,7 +143,76 @@ func TestAnArchivesOldApplicationThatLosesItsFilesReturnsByItself(t *testing.T) 
 func TestAnArchivesOldApplicationWithoutACopyReturnsByItself(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	startBereftArchive(t, false, knownbug.Expect(t, "an archive's ABCI application that is older than its journal stays down if it loses its files and has no copy").Errorf)
+	startBereftArchive(t, false, t.Errorf)
+}
+
+// bereave stops an old application, moves its files to the directory that it returns, and deletes its copy.
+func (r rig) bereave() string {
+	away := filepath.Join(shortDir(r.t), "state")
+	check(r.t, errors.Join(r.close(), os.Rename(r.stateDir(), away), os.RemoveAll(r.copyDir(r.copies[0]))))
+	return away
+}
+
+// Its peers have pruned, so only their copies of the application have its state.
+func TestAnOldApplicationWithoutSnapshotsIsImportedFromAPeer(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	bug := knownbug.Expect(t, "an ABCI application without snapshots cannot give its state to a peer that has lost it")
+	source, height := startOld(t, savingEvery(1), shortDir(t))
+	if _, err := source.Export(t.Context(), height, 0, 0); errors.Is(err, protocol.ErrHeightNotKept) {
+		bug.Errorf("%v", err)
+	} else {
+		check(t, errors.Join(err, savingEvery(1).start(t, shortDir(t)).importFrom(source, bytes.Clone)))
+	}
+}
+
+// As on a follower with a pass, where too few validators can confirm one.
+func TestAnOldApplicationThatIsOfferedNoSnapshotReplays(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	p, dir := savingEvery(1), shortDir(t)
+	r, _ := startOld(t, p, dir)
+	r.bereave()
+	p.settings = `{"snapshots": true}`
+	config, now := p.config(dir), genesisTime
+	config.clock = func() time.Time { return now }
+	waiting := open(t, config)
+	if !waiting.info().NeedsSnapshot {
+		t.Error("it does not wait for a snapshot")
+	}
+	now = now.Add(snapshotPatience)
+	if _, err := waiting.Info(t.Context()); err == nil {
+		t.Error("it goes on waiting")
+	}
+	check(t, waiting.close())
+	if got := open(t, config).info(); got.NeedsSnapshot || got.Height != 0 {
+		t.Errorf("it comes back as %+v", got)
+	}
+}
+
+func TestFilesThatTurnUpAfterANewBeginningGetTheirJournalBack(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	p, dir := savingEvery(1), shortDir(t)
+	r, _ := startOld(t, p, dir)
+	want, away := r.info(), r.bereave()
+	wantBack := func(when string) {
+		check(t, errors.Join(os.RemoveAll(r.stateDir()), os.Rename(away, r.stateDir())))
+		back := p.start(t, dir)
+		if got := back.info(); got.Height != want.Height || got.Root != want.Root {
+			t.Errorf("%s it comes back at height %d with %s, not at %d with %s", when, got.Height, got.Root, want.Height, want.Root)
+		}
+		check(t, errors.Join(back.close(), os.Rename(r.stateDir(), away)))
+	}
+	anew, sound := p.start(t, dir), savingEvery(1).start(t, shortDir(t))
+	anew.advance(3)
+	if sound.advance(3); anew.info().Root != sound.info().Root {
+		t.Error("it has not begun at the genesis")
+	}
+	check(t, anew.close())
+	wantBack("after a replay")
+	check(t, r.config.changeJournal(otherJournal{}))
+	wantBack("after a kill between two journals")
 }
 
 func TestAnAdapterReportsNoHeightOfAnotherGenesis(t *testing.T) {

@@ -2,9 +2,11 @@ package abci
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,7 +53,7 @@ func (a *Adapter) makeMovable() error {
 		return err
 	}
 	nesting := filepath.Join(top, nestingName)
-	if err := moveEntries(top, filepath.Join(nesting, "state")); err != nil {
+	if err := moveEntries(top, filepath.Join(nesting, "state"), lostAndFound); err != nil {
 		return errors.Join(err, a.undoNesting())
 	}
 	return a.rename(nesting, filepath.Join(top, nestedName))
@@ -60,16 +62,54 @@ func (a *Adapter) makeMovable() error {
 // undoNesting puts back the files of a move that was cut short.
 func (a *Adapter) undoNesting() error {
 	nesting := filepath.Join(a.config.topStateDir(), nestingName)
-	if !exists(nesting) {
-		return nil
-	}
-	if err := moveEntries(filepath.Join(nesting, "state"), a.config.topStateDir()); err != nil {
-		return err
-	}
-	return a.remove(nesting)
+	return a.moveBack(nesting, filepath.Join(nesting, "state"), a.config.topStateDir())
 }
 
-func moveEntries(from, to string) error {
+// liftedDir has the state's files while they leave a container's image.
+func (a *Adapter) liftedDir() string { return a.stateDir() + ".lifted" }
+
+// lift makes a state from a container's image movable. An overlay moves the files of a lower layer, though none of its directories.
+func (a *Adapter) lift() error {
+	if err := moveTree(a.stateDir(), a.liftedDir()); err != nil {
+		return errors.Join(err, a.undoLifting())
+	}
+	return a.rename(a.liftedDir(), a.stateDir())
+}
+
+func (a *Adapter) undoLifting() error { return a.moveBack(a.liftedDir(), a.liftedDir(), a.stateDir()) }
+
+// moveBack undoes a move if its directory work is there, and deletes that.
+func (a *Adapter) moveBack(work, from, to string) error {
+	if !exists(work) {
+		return nil
+	}
+	if err := moveEntries(from, to); err != nil {
+		return err
+	}
+	return a.remove(work)
+}
+
+// moveTree moves a file or a directory, piece by piece if it must. It replaces no file.
+func moveTree(from, to string) error {
+	if !exists(to) {
+		if err := os.Rename(from, to); !errors.Is(err, syscall.EXDEV) {
+			return err
+		}
+	}
+	info, err := os.Lstat(from)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() {
+		return fmt.Errorf("%s cannot be moved to %s: if both exist, delete the directory of the one that is of no use", from, to)
+	}
+	if err := errors.Join(moveEntries(from, to), os.Chmod(to, info.Mode())); err != nil {
+		return err
+	}
+	return os.Remove(from)
+}
+
+func moveEntries(from, to string, except ...string) error {
 	entries, err := os.ReadDir(from)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -80,10 +120,10 @@ func moveEntries(from, to string) error {
 		return err
 	}
 	for _, entry := range entries {
-		if entry.Name() == lostAndFound {
+		if slices.Contains(except, entry.Name()) {
 			continue
 		}
-		if err := os.Rename(filepath.Join(from, entry.Name()), filepath.Join(to, entry.Name())); err != nil {
+		if err := moveTree(filepath.Join(from, entry.Name()), filepath.Join(to, entry.Name())); err != nil {
 			return err
 		}
 	}

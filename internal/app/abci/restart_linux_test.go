@@ -60,6 +60,26 @@ func TestAStateAtAMountPointOutlivesARestart(t *testing.T) {
 	}
 }
 
+func TestAnApplicationWaitsForItsAbsentDiskAndBeginsAgainOnANewOne(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	p, dir := savingEvery(1), shortDir(t)
+	state := filepath.Join(dir, "state")
+	check(t, p.start(t, dir).close())
+	t.Run("on its disk", func(t *testing.T) {
+		mountDisk(t, state)
+		r, _ := startOld(t, p, dir)
+		check(t, errors.Join(r.close(), os.RemoveAll(r.copyDir(r.copies[0]))))
+	})
+	mountDisk(t, shortDir(t)) // only to learn that this machine can mount
+	check(t, errors.Join(os.RemoveAll(state), os.Mkdir(state, 0o700)))
+	p.refuse(t, dir, "mount that disk")
+	mountDisk(t, state)
+	if height := p.start(t, dir).info().Height; height != 0 {
+		t.Errorf("on a new disk it is at height %d", height)
+	}
+}
+
 // The bulk of the state is on a disk of its own. A reboot, or a new container, mounts that where
 // it was at first, even if the directory above it has been moved.
 func TestAKillCostsNoStateThatIsOnAMountBelowItsDirectory(t *testing.T) {
@@ -169,9 +189,21 @@ func TestTheFirstStartTakesADirectoryThatCannotBeMoved(t *testing.T) {
 	}
 }
 
-// Both build the new state in the old one's place, and a mount point cannot be moved aside.
 func TestAStateAtAMountPointCanBeBuiltAnew(t *testing.T) {
 	t.Parallel()
+	buildAnewUnder(t, func(t *testing.T, dir string) { mountDisk(t, filepath.Join(dir, "state")) })
+}
+
+func TestAStateFromAnImageCanBeBuiltAnew(t *testing.T) {
+	t.Parallel()
+	buildAnewUnder(t, func(t *testing.T, dir string) {
+		check(t, os.MkdirAll(filepath.Join(dir, "state/deep/deeper"), 0o700))
+		mountImage(t, dir)
+	})
+}
+
+// An import and a replay build the new state in the old one's place, which after mount cannot be moved aside.
+func buildAnewUnder(t *testing.T, mount func(t *testing.T, dir string)) {
 	for name, build := range map[string]func(r, source rig) error{
 		"an import": func(r, source rig) error { return r.importFrom(source, bytes.Clone) },
 		"a replay": func(r, _ rig) error {
@@ -183,7 +215,7 @@ func TestAStateAtAMountPointCanBeBuiltAnew(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p, dir := snapshotting(1), shortDir(t)
 			check(t, p.start(t, dir).close())
-			mountDisk(t, filepath.Join(dir, "state"))
+			mount(t, dir)
 			source, r := p.start(t, shortDir(t)), p.start(t, dir)
 			source.advance(5)
 			r.advance(1)
@@ -197,6 +229,21 @@ func TestAStateAtAMountPointCanBeBuiltAnew(t *testing.T) {
 				source.advance(10)
 			}
 		})
+	}
+}
+
+// The kill comes when one of two files in a directory has moved.
+func TestAKillWhileAStateLeavesItsImageCostsNothing(t *testing.T) {
+	t.Parallel()
+	p, dir := savingEvery(1), shortDir(t)
+	r := p.start(t, dir)
+	r.advance(2)
+	deep, lifted := filepath.Join(r.stateDir(), "deep"), filepath.Join(r.liftedDir(), "deep")
+	check(t, errors.Join(r.close(), os.Mkdir(deep, 0o700), os.WriteFile(deep+"/a", nil, 0o600), os.WriteFile(deep+"/b", nil, 0o600)))
+	mountImage(t, dir)
+	check(t, errors.Join(os.MkdirAll(lifted, 0o700), os.Rename(deep+"/a", lifted+"/a"), os.Rename(r.stateDir()+"/saved", r.liftedDir()+"/saved")))
+	if height := p.start(t, dir).info().Height; height != 2 || !exists(deep+"/a") || !exists(deep+"/b") || exists(r.liftedDir()) {
+		t.Errorf("it is at height %d, with %v", height, filesIn(t, dir))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cometbft/cometbft/abci/types"
@@ -103,6 +104,11 @@ func (a *Adapter) resume() error {
 	if err := a.refill(settled.number); err != nil {
 		return err
 	}
+	if err := a.checkBereft(settled.number); errors.Is(err, errNeedsSnapshot) {
+		return errors.Join(a.awaitSnapshot(errForgotten), a.begin(spans, settled.root(), settled.number, saved))
+	} else if err != nil {
+		return err
+	}
 	upgraded := spans.last().last < a.config.RulesFrom || uint64(rules) < a.config.Rules
 	// New rules cannot run the earlier blocks again, so a replay after an upgrade needs the state as it is now.
 	if upgraded && !slices.Contains(a.copies, settled.number) {
@@ -118,7 +124,7 @@ func (a *Adapter) resume() error {
 		number, start, err = a.comeBack(settled.number)
 	}
 	lost := errors.Is(err, errForgotten) || upgraded && errors.Is(err, errRunsOtherwise)
-	if lost && a.settings.Snapshots && !a.config.Strict && !a.config.Archive { // An archive would lose its past.
+	if lost && a.maySkip() {
 		return errors.Join(a.awaitSnapshot(err), a.begin(spans, settled.root(), settled.number, saved))
 	}
 	if err != nil {
@@ -157,6 +163,9 @@ func (a *Adapter) comeBack(last int64) (number, start int64, err error) {
 
 // tidy clears up after a change of state that was cut short.
 func (a *Adapter) tidy() error {
+	if err := a.undoLifting(); err != nil {
+		return err
+	}
 	if exists(a.unrecordedDir()) {
 		if err := errors.Join(a.journal.clear(), a.remove(a.stateDir())); err != nil {
 			return err
@@ -189,14 +198,20 @@ func (a *Adapter) giveBack(info *types.ResponseInfo, last int64) (start int64, _
 	if number != 0 {
 		return number, a.runAgain(number, last)
 	}
-	s, err := a.journal.kept()
+	s, err := a.startingSnapshot(last)
 	if err != nil {
 		return 0, err
 	}
+	return int64(s.Height), a.rebuild(s, a.journal.keptChunk, last)
+}
+
+// startingSnapshot returns that from which the journal would bring an application without state to the block last.
+func (a *Adapter) startingSnapshot(last int64) (*types.Snapshot, error) {
+	s, err := a.journal.kept()
 	if s == nil || s.Height > uint64(last) { // The second is left by an import that was cut short.
 		s = genesisSnapshot()
 	}
-	return int64(s.Height), a.rebuild(s, a.journal.keptChunk, last)
+	return s, err
 }
 
 // rebuild brings an application without state to a block of the journal, from a snapshot whose chunks are there too.
@@ -254,7 +269,12 @@ func (a *Adapter) buildAnew(start int64, build func() error) (err error) {
 	if err := a.makeMovable(); err != nil {
 		return err
 	}
-	if err := a.setAside(); err != nil {
+	if err = a.setAside(); errors.Is(err, syscall.EXDEV) {
+		if err = a.lift(); err == nil {
+			err = a.setAside()
+		}
+	}
+	if err != nil {
 		return err
 	}
 	defer func() {

@@ -26,7 +26,7 @@ For the same reason, the case "it has no snapshot" of `TestAReplayThatCannotGoBa
 A copy that would take over half of the free room is left out, with a warning. A replay then needs the application's own rollback, a backup, or another node's directory (`TestABackupOrAnotherNodesDirectoryEndsADispute`).
 To link the files that look unchanged would make copies cheap, but is a guess from sizes and times.
 
-**Still open.** A replay is refused if there was no room for the copy, and neither a replay nor an import can move a `state/` aside that is or [holds](abci-mount-below-the-state.md) a mount point. The first start cannot either, and none of them one that [comes from an image](abci-state-from-an-image.md).
-`TestAReplayRunsTheBlockOfAnApplicationThatHadNoRoomForACopy`, `TestAStateAtAMountPointCanBeBuiltAnew` and `TestTheFirstStartTakesADirectoryThatCannotBeMoved` are expected to fail.
-Two cures for the mount point were weighed, and neither was built. To move the files into a directory within the mount shows the old state to an application that may empty its directory for a restore.
+**Still open.** A replay is refused if there was no room for the copy, and neither a replay nor an import can move a `state/` aside that [holds](abci-mount-below-the-state.md) a mount point. One that [is a mount point](state-on-a-mount-point.md), or [comes from an image](abci-state-from-an-image.md), has since been mended.
+`TestAReplayRunsTheBlockOfAnApplicationThatHadNoRoomForACopy` is expected to fail.
+Two cures for the mount point were weighed at first. To move the files into a directory within the mount shows the old state to an application that may empty its directory for a restore.
 To copy them out and empty the mount needs the room on the smaller disk, makes an inexact copy the only one, and is stuck halfway at the first file that cannot be deleted. Both risk a state to spare the operator one change of a path.

@@ -12,4 +12,7 @@ That failed with "invalid cross-device link", and so would each later try.
 **Test.** `TestAStateAndACopyFromAnImageOutliveARestart`.
 
 **Cost.** A kill can leave part of such a copy. A newer copy has taken its place by then, or the journal no longer leads on from it, so no replay uses it, and the next block deletes the rest.
-An import, a replay and the first start are [still refused](abci-dispute-outlasts-repair.md) there, and change nothing.
+
+**Imports and replays** were still refused there (K8), though the promises named only mounts. An overlay does move a lower layer's files. So these now move one by one to `state.lifted`, which then takes the name `state`.
+A start that finds `state.lifted` moves them back, and replaces no file. The kernel copies each file as it moves, so that takes the state's size in room, once.
+Tests: `TestAStateFromAnImageCanBeBuiltAnew`, `TestAKillWhileAStateLeavesItsImageCostsNothing`.

@@ -15,7 +15,7 @@ A model-run test of that fix, with real processes, broke it in three ways:
 
 The last is worse than the bug. An empty directory does not show that the files are lost, so a cure must leave the journal and `state/` alone until another state is whole.
 
-**Fix.** The journal is never set aside.
+**Fix.**
 
 - If `state/` has no files, the newest copy of a settled block takes its place, and the journal leads on from there as after any start.
 - Otherwise, with `snapshots`, the adapter stops the application and reports `needs_snapshot` at its settled height. The node imports a later state in the usual way, which changes nothing until that is whole. The old files are then kept as `state.unused.N`.
@@ -26,6 +26,16 @@ An archive takes no snapshot, since its files may be all that has its past. At f
 
 **Cost.** One field in `Info`. Directories that the operator must delete.
 
-**Still open.** With neither a copy nor a snapshot that over a third confirm, nothing has the state. An archive whose application takes snapshots has no copy, and waits: `TestAnArchivesOldApplicationWithoutACopyReturnsByItself` is expected to fail. To copy an archive's whole state at each restart would stall it for too long.
+**Without a copy or a snapshot,** as on an archive whose application takes snapshots, it still waited, although history could replay it. It now begins again at the genesis, in a way that meets the three objections:
+
+- The journal is renamed to `journal.unused.N`, in one step and under a new name each time.
+- If a start fails, and only such a journal knows the application's block and hash, the two change places.
+- Files that an operator has put back are spared by their inode, as above.
+
+A disk that is mounted beneath a running application would have its files spoilt. So the journal notes whether `state/` was a mount point, and the adapter waits while that is absent, or if `state/` is a link.
+One that waits for a snapshot without any files begins again too, once no chunk has come for three minutes, as on a follower with a pass.
+Tests: `TestAnArchivesOldApplicationWithoutACopyReturnsByItself`, `TestAnOldApplicationThatIsOfferedNoSnapshotReplays`, `TestFilesThatTurnUpAfterANewBeginningGetTheirJournalBack`, `TestAnApplicationWaitsForItsAbsentDiskAndBeginsAgainOnANewOne`.
+
+**Still open.** With neither history nor a snapshot that over a third confirm, the state is only in other nodes' files, which nothing can check: `TestAnOldApplicationWithoutSnapshotsIsImportedFromAPeer` is expected to fail. Files that are there but too old for the journal still wait for a snapshot, or for the operator, since the command may only have missed the right ones.
 
 **Tests.** `TestAnOldApplicationThatLosesItsFilesReturnsByItself`, `TestAnOldApplicationWithoutSnapshotsReturnsFromItsCopy`, `TestAStartKeepsABackupThatHasReplacedAnUnfinishedState`, `TestAnABCIApplicationThatItsJournalCannotBringBackTakesASnapshot`.
