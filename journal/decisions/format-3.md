@@ -18,7 +18,7 @@ The format should change once. So it stayed behind a build tag until it was comp
 | A result says whether it used its reference, and what its rows cost. | [clients-10](../bugs/client/reference-missed-a-known-fate.md), [leads-4](../bugs/command/charge-left-out-a-row.md) |
 | A charter has the hashes of configs. | [stress-1](../bugs/history/large-link-never-crosses-a-thin-line.md) |
 | A config can be corrected. | [outside-6](../bugs/abci/config-slip-was-taken.md) |
-| Further holdings of an issued asset can be bought. | [apps-9](../bugs/execution/holdings-were-used-up.md) |
+| Further holdings of an issued asset can be bought, and founders get some for nothing. | [apps-9](../bugs/execution/holdings-were-used-up.md) |
 | An application is told what growth is free. | [K68](../bugs/kit/free-growth-opened-the-reserve.md) |
 | A bundle ends once it is past its `not_after`. | [watch-4](../bugs/execution/late-bundles-filled-the-room.md) |
 | All rows together have a bound on their ranges. | [A record too long to fetch](../bugs/history/record-too-long-to-fetch.md) |

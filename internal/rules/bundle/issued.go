@@ -21,6 +21,9 @@ const MaxIssuedHoldings = 1024
 // one for each HoldingGrowth bytes of growth that its legs have bought together. At the default prices that costs as much as a row.
 const MaxBoughtHoldings, HoldingGrowth = 4 * MaxIssuedHoldings, 1000
 
+// MaxFoundersHoldings is up to where a founder need not buy those, so that a stranger without credit cannot make its bundle fail.
+const MaxFoundersHoldings = 2 * MaxIssuedHoldings
+
 // A stake is an application's holding of an asset that the genesis does not list.
 type stake struct {
 	asset  string
@@ -93,6 +96,9 @@ func (r *run) moveIssued(part format.Part, asset string, out, in uint64) bool {
 func (r *run) mayStake(issuer format.Part) bool {
 	if !r.holdings.sells(issuer) {
 		return r.holdings.issued.stakes[issuer] < MaxIssuedHoldings
+	}
+	if r.holdings.issued.stakes[issuer] < MaxFoundersHoldings && slices.Contains(r.holdings.founders, r.bundle.Payer()) {
+		return true
 	}
 	r.bought++
 	return r.bought*HoldingGrowth <= r.bundle.Tx.Growth()*uint64(len(r.bundle.Parts))

@@ -136,17 +136,34 @@ func TestOneSenderCannotUseUpAnIssuersHoldings(t *testing.T) {
 			assets = append(assets, fmt.Sprint("a-", i))
 		}
 		must.Do(g.hand(legA, legB, assets[:bundle.MaxIssuedHoldings]...))
+		shut := g.hand(legA, legB, assets[bundle.MaxIssuedHoldings:bundle.MaxFoundersHoldings]...) != nil
 		if g.growth = bundle.HoldingGrowth/2 - 1; g.hand(legA, legB, "a-X") == nil {
 			t.Error("a holding was had for less than its price")
 		}
 		g.growth++
-		shut := g.hand(legA, legB, assets[bundle.MaxIssuedHoldings:]...) != nil
+		shut = g.hand(legA, legB, assets[bundle.MaxFoundersHoldings:]...) != nil || shut
 		if g.hand(legA, legB, "a-X") == nil {
 			t.Error("bought holdings have no bound")
 		}
 		must.Get(order.Restore(g.genesis, g.last, &g.chain))
 		return shut
 	})
+}
+
+func TestOnlyAFounderGetsAHoldingForNothingOnceOthersHaveUsedThemUp(t *testing.T) {
+	for _, founder := range []format.Address{format.AddressOf(key), account(9)} {
+		g := priced(t, &genesis.Prices{Growth: 1, FounderRows: 1, FounderCredit: 1e9}, founder)
+		g.enact(leg("set", "format", 3))
+		g.enact(leg("application", "a", "rules", 1))
+		var assets []string
+		for i := range bundle.MaxIssuedHoldings {
+			assets = append(assets, fmt.Sprint("a-", i))
+		}
+		must.Do(g.hand(legA, legB, assets...))
+		if isFounder, err := founder == format.AddressOf(key), g.hand(legA, legB, "a-X"); isFounder != (err == nil) {
+			t.Errorf("the sender is a founder: %v; its holding ends with: %v", isFounder, err)
+		}
+	}
 }
 
 func TestBundlesPastTheirNotAfterEndAtOnce(t *testing.T) {

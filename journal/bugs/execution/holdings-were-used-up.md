@@ -8,6 +8,9 @@
 
 **Fix.** Under [format 3](../../decisions/format-3.md), 3,072 more are for bundles that buy growth, which the public never pays for. Each costs as much as a row, at the default prices.
 
-**Cost.** An issuer's holdings can take 80 KB of each head, and not 20. Three founders' whole credit still buys them all. A network that sells no growth must first set `growth_price`.
+**A gap in the fix.** The find's script still failed: its sender is a founder, whose unchanged bundle a stranger without credit could make fail. So a founder needs no growth up to 2,048.
+That range is not all of them, or any one founder could close an issuer for good, at no price. Test: `TestOnlyAFounderGetsAHoldingForNothingOnceOthersHaveUsedThemUp`.
+
+**Cost.** An issuer's holdings can take 80 KB of each head, and not 20. About two founders' whole credit still buys them all. A network that sells no growth must first set `growth_price`.
 
 **Test.** `TestOneSenderCannotUseUpAnIssuersHoldings`.
