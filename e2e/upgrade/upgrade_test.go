@@ -169,8 +169,8 @@ func earlierLedger() appkit.App {
 }
 
 func TestABuiltInApplicationSkipsTheHeightsBeforeItsRules(t *testing.T) {
-	n := NewNetworkOf(t, BuiltIn("ledger"), 1, 0, 0, 0)
-	validator, follower, beside, wrapped := n.Nodes[0], n.Nodes[1], n.Nodes[2], n.Nodes[3]
+	n := NewNetworkOf(t, BuiltIn("ledger"), 1, 0, 0, 0, 0)
+	validator, follower, beside, wrapped, untold := n.Nodes[0], n.Nodes[1], n.Nodes[2], n.Nodes[3], n.Nodes[4]
 	validator.Configure(func(c *config.Config) {
 		c.Applications = map[string]config.Application{"ledger": {Command: []string{"env", "LEDGER_IS_EARLIER=yes", Self(t)}}}
 	})
@@ -185,6 +185,7 @@ func TestABuiltInApplicationSkipsTheHeightsBeforeItsRules(t *testing.T) {
 	for _, v := range n.Nodes {
 		v.Configure(func(c *config.Config) { c.Applications, c.HaltHeight, c.RulesFrom = nil, 0, receipt.Height+1 })
 	}
+	untold.Configure(func(c *config.Config) { c.RulesFrom = 0 }) // It must ask the validator.
 	socket, err := config.Home(t.TempDir()).Socket("ledger")
 	Check(t, err)
 	beside.Configure(func(c *config.Config) {
@@ -195,7 +196,7 @@ func TestABuiltInApplicationSkipsTheHeightsBeforeItsRules(t *testing.T) {
 	})
 	Start(n.Nodes...)
 	Spawn(t, beside.Home.Path("ledger.log"), nil, "app", "ledger", "--home", string(beside.Home))
-	for _, v := range []*Node{follower, beside, wrapped} {
+	for _, v := range []*Node{follower, beside, wrapped, untold} {
 		Await(t, v.Name+"'s ledger to pass the upgrade", func() bool {
 			if v.Shows(apiv1.Disagreement_KIND_DISSENT) {
 				t.Fatalf("%s dissents", v.Name)

@@ -34,6 +34,8 @@ type Config struct {
 	Source      Source
 	Catchup     replica.Catchup
 
+	// FollowerNetwork is where a follower asks validators, or nil.
+	FollowerNetwork mesh.Network
 	// Network, Lanes and Proposes are nil on a follower.
 	Network mesh.Network
 	Lanes   Lanes

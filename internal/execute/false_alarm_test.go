@@ -38,7 +38,14 @@ func TestOneLyingWitnessCannotHaveAnAlarmNameAnotherTransaction(t *testing.T) {
 
 // The peers have upgraded to a release with other results. A validator with that release has lost the application's data.
 func TestANodeThatLacksRulesFromDoesNotDissentOnEarlierHeights(t *testing.T) {
-	bug := knownbug.Expect(t, "a node that lacks rules_from dissents falsely when it replays")
+	replayAfterAnUpgrade(t, 0, t.Errorf)
+}
+
+func TestANodeThatLacksRulesFromWaitsForPeersWhoseApplicationsStartLate(t *testing.T) {
+	replayAfterAnUpgrade(t, time.Minute, knownbug.Expect(t, "a node that lacks rules_from dissents falsely if its peers do not name that in time").Errorf)
+}
+
+func replayAfterAnUpgrade(t *testing.T, peersLate time.Duration, fail func(string, ...any)) {
 	for _, told := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newCluster(t, vaultGenesis(4))
@@ -52,16 +59,36 @@ func TestANodeThatLacksRulesFromDoesNotDissentOnEarlierHeights(t *testing.T) {
 			}
 			emptied.restart("a", wrongVault(500))
 			for _, n := range c.nodes {
+				if n != emptied && peersLate > 0 {
+					n.process("a").stall(peersLate)
+				}
 				n.start()
 			}
-			time.Sleep(10 * time.Second)
+			time.Sleep(30*time.Second + peersLate)
 			switch alarm := emptied.Status().Applications[partOf("a")].Alarm; {
 			case alarm == nil:
 			case !told && alarm.Height == earlier.Height:
-				bug.Errorf("it dissents at height %d, which earlier rules ran", alarm.Height)
+				fail("it dissents at height %d, which earlier rules ran", alarm.Height)
 			default:
 				t.Errorf("it has rules_from: %v; its alarm is %+v", told, alarm)
 			}
 		})
 	}
+}
+
+// A lie about an upgrade would let a copy that is wrong take a snapshot, and vote again.
+func TestOneValidatorCannotExcuseAnothersDissent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		earlier, last, emptied := c.decide(0), c.decide(0), c.nodes[3]
+		c.nodes[0].stop()
+		c.nodes[0].process("a").rulesFrom.Store(uint64(last.Height + 1))
+		c.nodes[0].start()
+		emptied.restart("a", wrongVault(500))
+		time.Sleep(5 * time.Second)
+		if alarm := emptied.Status().Applications[partOf("a")].Alarm; alarm == nil || alarm.Height != earlier.Height {
+			t.Errorf("its alarm is %+v", alarm)
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -88,6 +89,9 @@ func (x *Executor) newReplica(network *genesis.Genesis, part format.Part, proces
 	}
 	if c.Network != nil {
 		config.Peers = peers{c.Network}
+	}
+	if network := cmp.Or(c.Network, c.FollowerNetwork); network != nil {
+		config.AskRulesFrom = peers{network}.rulesFrom
 	}
 	return replica.New(config)
 }

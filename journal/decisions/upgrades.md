@@ -19,6 +19,8 @@ The last was chosen because the fact belongs to the program, and so reaches ever
 makes a node wait, or take a certified state and check everything after it. Upgrades that are ordered on the chain could later put named rules in its place.
 The built-in applications serve any network, so [theirs is in `config.toml`](../bugs/kit/built-in-results-changed-silently.md) after all.
 
+A node that has not been told [asks the validators](../bugs/execution/false-dissent-without-rules-from.md) before it dissents.
+
 ## What else was wrong
 
 - **The halt did not wait for the applications.** It gave them five seconds. One that was down or replaying was left below the halt height, for the new program to

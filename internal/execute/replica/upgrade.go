@@ -71,17 +71,21 @@ func (r *Replica) passBacklog(ctx context.Context, info protocol.Info) error {
 	return protocol.ErrEarlierRules
 }
 
-// refusing is a process whose Info has a refusal, for as long as it has the version that this was met on.
-type refusing struct {
+// amended is a process whose Info also has what the node has found out, for as long as it has the version that this was met on.
+type amended struct {
 	protocol.Application
-	version protocol.Version
-	refusal protocol.Refusal
+	version   protocol.Version
+	refusal   protocol.Refusal
+	rulesFrom format.Height
 }
 
-func (p refusing) Info(ctx context.Context) (protocol.Info, error) {
+func (p amended) Info(ctx context.Context) (protocol.Info, error) {
 	info, err := p.Application.Info(ctx)
 	if info.Version == p.version {
 		info.Refusal = p.refusal
+		if p.rulesFrom > info.RulesFrom {
+			info.RulesFrom, info.Voted = p.rulesFrom, false
+		}
 	}
 	return info, err
 }

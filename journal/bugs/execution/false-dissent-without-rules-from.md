@@ -1,0 +1,15 @@
+# A node that lacked `rules_from` dissented falsely
+
+**How it showed.** After an upgrade that changed results at a halt, a new or wiped node without that setting replayed an earlier height with the new program. It differed, raised the alarm, and stopped voting.
+
+**Found by.** An earlier model-run reading. It was on the list of known bugs at 5083a1bd (K93).
+
+**Cause.** Only the node's own program or `config.toml` could say where the rules began, and [a false dissent looks like a true one](../../decisions/upgrades.md).
+
+**Fix.** Before a copy dissents over a height that it had missed, it asks the validators what their programs name. If over a third of the power name a later height, it goes on as if its own did: it imports a snapshot, or says which program it needs.
+A follower takes any validator's word, since it may reach only one, and has no vote. What it imports is checked as ever. A copy that differs on a current height dissents at once, as before.
+
+**Cost.** One more call between nodes. A true dissent over an old height waits for the answers: up to 10 s once a quorum is connected, and until then. The copy stays behind meanwhile.
+If too few validators' applications answer in those 10 s, or too few have the setting, the node dissents as before. `TestANodeThatLacksRulesFromWaitsForPeersWhoseApplicationsStartLate` is expected to fail. To wait without end would hide a true dissent beside validators of an earlier release, which never answer.
+
+**Tests.** `TestANodeThatLacksRulesFromDoesNotDissentOnEarlierHeights`, `TestOneValidatorCannotExcuseAnothersDissent`, and the last follower of `TestABuiltInApplicationSkipsTheHeightsBeforeItsRules`.
