@@ -59,12 +59,13 @@ func replayAfterAnUpgrade(t *testing.T, peersLate time.Duration, fail func(strin
 			}
 			emptied.restart("a", wrongVault(500))
 			for _, n := range c.nodes {
-				if n != emptied && peersLate > 0 {
-					n.process("a").stall(peersLate)
-				}
 				n.start()
 			}
-			time.Sleep(30*time.Second + peersLate)
+			time.Sleep(peersLate)
+			for _, n := range c.nodes { // Until now the node has refused a program with rulesFrom.
+				n.process("a").keepsBundles.Store(true)
+			}
+			time.Sleep(30 * time.Second)
 			switch alarm := emptied.Status().Applications[partOf("a")].Alarm; {
 			case alarm == nil:
 			case !told && alarm.Height == earlier.Height:
@@ -84,6 +85,7 @@ func TestOneValidatorCannotExcuseAnothersDissent(t *testing.T) {
 		earlier, last, emptied := c.decide(0), c.decide(0), c.nodes[3]
 		c.nodes[0].stop()
 		c.nodes[0].process("a").rulesFrom.Store(uint64(last.Height + 1))
+		c.nodes[0].process("a").keepsBundles.Store(true)
 		c.nodes[0].start()
 		emptied.restart("a", wrongVault(500))
 		time.Sleep(5 * time.Second)
