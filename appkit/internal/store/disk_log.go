@@ -50,13 +50,21 @@ func (d *disk) extendLog(w *tableWriter, to state, steps []wayBack, obsolete [][
 	return err
 }
 
-// roomShare is the part of its disk's free room that a log may take, if that is more than its own bytes.
-const roomShare = 8
+// Beyond its own bytes, a log may take all of its disk but for one part in spareShare, or spareBytes if that is less.
+// That is well above where a node stops holding history for others, or admitting. Of less, it may take one part in roomShare.
+const (
+	spareShare, spareBytes = 5, 16 << 30
+	roomShare              = 8
+)
 
 func (d *disk) currentReach() Reach {
 	reach := d.reach
 	if usage, err := d.pages.fs.GetDiskUsage(d.scratch); err == nil {
-		reach.Bytes = max(reach.Bytes, int64(usage.AvailBytes/roomShare))
+		room := int64(usage.AvailBytes) - int64(min(usage.TotalBytes/spareShare, spareBytes))
+		for _, s := range d.log.segments {
+			room += s.bytes
+		}
+		reach.Bytes = max(reach.Bytes, room, int64(usage.AvailBytes/roomShare))
 	}
 	return reach
 }

@@ -164,28 +164,49 @@ func TestAfterARestartOnlyRecentHeightsAreExported(t *testing.T) {
 // A roomyDisk always has so much room.
 type roomyDisk struct {
 	vfs.FS
-	free uint64
+	free, total uint64
 }
 
 func (d roomyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: d.free}, nil
+	return vfs.DiskUsage{AvailBytes: d.free, TotalBytes: d.total}, nil
+}
+
+const diskReach = 20
+
+// reachOn returns how many of [diskReach] heights a log keeps, on a disk whose room and size are so many times all of them.
+func reachOn(t *testing.T, free, total uint64) format.Height {
+	const heightBytes, last = 10_000, 100
+	options := optionsFor(roomyDisk{vfs.NewMem(), free * diskReach * heightBytes, total * diskReach * heightBytes}, nil)
+	options.Reach = Reach{Heights: diskReach, Bytes: 1}
+	s := open(t, options)
+	for height := range last {
+		commit(t, s, model{"a": fmt.Sprintf("%*d", heightBytes, height)})
+		must.Do(s.saver.save())
+	}
+	return last - must.Get(s.Info()).Oldest
 }
 
 func TestTheLogKeepsItsHeightsWhileTheDiskHasRoom(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "proven reads are cut short while most of the disk is free")
-	const reach, heightBytes, last = 20, 10_000, 100
-	for times, report := range map[uint64]func(string, ...any){2 * roomShare: t.Errorf, roomShare / 2: bug.Errorf} {
-		options := optionsFor(roomyDisk{vfs.NewMem(), times * reach * heightBytes}, nil)
-		options.Reach = Reach{Heights: reach, Bytes: 1}
-		s := open(t, options)
-		for height := range last {
-			commit(t, s, model{"a": fmt.Sprintf("%*d", heightBytes, height)})
-			must.Do(s.saver.save())
+	for free, total := range map[uint64]uint64{2 * roomShare: 1000, roomShare / 2: roomShare, 1: 2} {
+		if reach := reachOn(t, free, total); reach < diskReach {
+			t.Errorf("with room for %d such logs, it reaches %d heights back, and not %d", free, reach, diskReach)
 		}
-		if oldest := must.Get(s.Info()).Oldest; oldest > last-reach {
-			report("with room for %d such logs, it reaches %d heights back, and not %d", times, last-oldest, reach)
-		}
+	}
+}
+
+func TestTheLogGivesWayBeforeTheDiskIsFull(t *testing.T) {
+	t.Parallel()
+	if reach := reachOn(t, 1, 100); reach >= diskReach {
+		t.Errorf("it reaches %d heights back", reach)
+	}
+}
+
+func TestTheLogKeepsItsHeightsInTheLastFifthOfADisk(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "proven reads are cut short before the disk is full")
+	if reach := reachOn(t, 4, 25); reach < diskReach {
+		bug.Errorf("with room for 4 such logs, it reaches %d heights back, and not %d", reach, diskReach)
 	}
 }
 
