@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -95,6 +96,34 @@ func (p prober) probe(ctx context.Context) networkStatus {
 	}
 	asking.Wait()
 	return all
+}
+
+// unconfirmed counts the nodes that fail /readyz, for which a validator asks the others anew. Its status
+// has only what they last said. A node behind a proxy that does not pass that path on is taken at its status.
+func (p prober) unconfirmed(ctx context.Context) int {
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	var (
+		asking sync.WaitGroup
+		count  atomic.Int32
+	)
+	for i, url := range p.urls {
+		asking.Go(func() {
+			var reply *http.Response
+			request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(url, "/")+"/readyz", nil)
+			if err == nil {
+				reply, err = p.callers[i].Do(request)
+			}
+			if err == nil {
+				defer reply.Body.Close()
+			}
+			if err != nil || reply.StatusCode >= http.StatusInternalServerError || reply.StatusCode == http.StatusTooManyRequests {
+				count.Add(1)
+			}
+		})
+	}
+	asking.Wait()
+	return int(count.Load())
 }
 
 // probeNewest is [prober.probe], but that it turns to the newest validators if some node is ready to prove them.

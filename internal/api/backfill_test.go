@@ -47,6 +47,19 @@ func TestOnlyALoadBalancersCheckPassesDuringABackfill(t *testing.T) {
 	}
 }
 
+func TestAHealthCheckAsksTheOtherValidatorsBeforeItPasses(t *testing.T) {
+	t.Parallel()
+	chain, node := start(t)
+	chain.Commit(apitest.Plan{})
+	if code, text := fetch(node, "/readyz"); code != http.StatusOK {
+		t.Fatalf("at first it gave %d, %s", code, text)
+	}
+	node.Set(apitest.Health{Needed: 1})
+	if code, text := fetch(node, "/readyz"); code != http.StatusServiceUnavailable {
+		t.Errorf("it gave %d, %s", code, text)
+	}
+}
+
 // afterASnapshot returns a node that seeks every height, and a transaction that one of those may have settled.
 func afterASnapshot(t *testing.T) (*apitest.Chain, *apitest.Node, *format.Tx) {
 	chain := apitest.NewChain(t, 1)

@@ -55,7 +55,7 @@ func (s *Server) mountStandard(mux *http.ServeMux) {
 // readiness answers gRPC's health checks as /readyz does. An application's name is a service too.
 type readiness struct{ *Server }
 
-func (s readiness) Check(_ context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+func (s readiness) Check(ctx context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
 	var named func(string) bool
 	if service := request.Service; service != "" && service != apiv1connect.NodeServiceName {
 		if _, err := s.part(service); isUnknownApplication(err) {
@@ -63,7 +63,7 @@ func (s readiness) Check(_ context.Context, request *grpchealth.CheckRequest) (*
 		}
 		named = func(name string) bool { return name == service }
 	}
-	if passes(s.statusFor(named), named) {
+	if _, passed := s.checkHealth(ctx, named); passed {
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
 	}
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil

@@ -51,7 +51,8 @@ type Node struct {
 
 	chain  *Chain
 	health atomic.Pointer[Health]
-	unseen sync.Map // the IDs that it has admitted and that no lane holds
+	needed atomic.Uint64 // as of its last stocktaking
+	unseen sync.Map      // the IDs that it has admitted and that no lane holds
 }
 
 // Health is what is wrong with a node's core. The zero value is sound.
@@ -62,6 +63,7 @@ type Health struct {
 	Application error         // what the applications say of every query
 	Lag         format.Height // how far the network is ahead
 	Sought      heights.Set   // the skipped heights that it is fetching
+	Needed      format.Height // what the other validators need of it, which it learns only by asking
 	Kept        format.Height // the oldest height that the applications can read
 	Doubt       error         // why it is not current, other than that
 	Goal        format.Height // the height at which it found the network
@@ -120,6 +122,10 @@ func (c *Chain) ServeMembers(validator int, config *tls.Config, members map[stri
 		Validator: name, Key: func() ed25519.PrivateKey { return certificatetest.Key(validator) },
 		Executor: executor{n}, Lane: executor{n}, Engine: consensus{n}, Catchup: source{n}, Standing: source{n}, Network: consensus{n},
 		Blame: blame.New(c.Genesis, nil, nil),
+		TakeStock: func(context.Context) error {
+			n.needed.Store(uint64(n.health.Load().Needed))
+			return nil
+		},
 	})
 	n.Server.SetAudience(api.Audience{Members: members})
 	n.Handler = n.Server.Handler()
@@ -349,7 +355,7 @@ func (s source) Sought() heights.Set { return s.health.Load().Sought }
 
 func (s source) Status() catchup.Status {
 	status := catchup.Status{Phase: catchup.Live, Height: s.chain.Height(), Newest: s.chain.Height() + s.health.Load().Lag}
-	status.Backfill = s.Sought().Count()
+	status.Backfill, status.Needed = s.Sought().Count(), format.Height(s.needed.Load())
 	if s.health.Load().Lag > 0 {
 		status.Phase = catchup.Replaying
 	}

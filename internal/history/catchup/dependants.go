@@ -12,17 +12,25 @@ import (
 	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/base/fair"
 	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/execute/feed"
 	"tidewater.example/megablock/internal/history/heights"
 	"tidewater.example/megablock/internal/mesh"
 )
 
 // A new disk cannot stop an operator from emptying the next, but the node that has the next can say that it is needed.
-// So while some validator fetches older history, each of the others asks all what they hold and what they want.
+// So while some validator fetches older history, each of the others asks all what they hold and what they want. So does
+// a validator before it passes a health check that may pace a replacement.
 
 // topicStock has an empty request. An earlier release refuses it.
 var topicStock = mesh.Topic{ID: 0x4a, Class: mesh.Sync, MaxBytes: 64 << 10}
 
-const stockEvery = time.Second
+const (
+	stockEvery = time.Second
+	// stockPause separates any two stocktakings, however many health checks come. Each also waits so long for answers that it can do without.
+	stockPause = 50 * time.Millisecond
+	// stockTimeout is over twice a round trip on the slowest links that a chain advances on.
+	stockTimeout = 10 * time.Second
+)
 
 // A stock is the heights that a validator says it has with all their receipts, and those that it still fetches.
 type stock struct{ held, wanted heights.Set }
@@ -56,15 +64,14 @@ func needed(own heights.Set, stocks map[mesh.Peer]stock, roster genesis.Roster) 
 	return scarce, slices.DeleteFunc(slices.Sorted(maps.Keys(stocks)), func(peer mesh.Peer) bool { return len(stocks[peer].wanted.Within(scarce)) == 0 })
 }
 
-// dependants has the other validators' stocks, while any wants what this node has.
+// dependants has the verdict of the last stocktaking.
 type dependants struct {
-	mu     sync.Mutex
-	stocks map[mesh.Peer]stock
-	open   map[mesh.Peer]bool // a request is on its way
-	scarce heights.Set        // by those stocks: see [needed]
-	by     []mesh.Peer
+	mu      sync.Mutex
+	scarce  heights.Set // see [needed]
+	by      []mesh.Peer
+	awaited chan struct{} // closed after the next stocktaking that begins; nil unless somebody waits for that
 
-	asked atomic.Bool // by a validator, for this node's inventory, since the stocks were last due
+	asked atomic.Bool // by a validator, for this node's inventory, since the last stocktaking
 }
 
 func (s *Source) serveStock(rate *fair.Rate[mesh.Peer]) {
@@ -78,55 +85,106 @@ func (s *Source) serveStock(rate *fair.Rate[mesh.Peer]) {
 	})
 }
 
+// TakeStock returns once [Status.Needed] rests on what the other validators have said since the call began.
+// Calls share their requests. It needs [Source.WatchDependants] to be running.
+func (s *Source) TakeStock(ctx context.Context) error {
+	d := &s.dependants
+	d.mu.Lock()
+	if d.awaited == nil {
+		d.awaited = make(chan struct{})
+	}
+	done := d.awaited
+	d.mu.Unlock()
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // WatchDependants keeps [Status.Needed] current on a validator. It returns nil when ctx ends.
 func (s *Source) WatchDependants(ctx context.Context) error {
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	for wait.Sleep(ctx, stockEvery) {
-		for _, peer := range s.stocksDue() {
-			calls.Go(func() { s.askStock(ctx, peer) })
+	var (
+		d      = &s.dependants
+		wanted = map[mesh.Peer]heights.Set{}
+		sought bool
+		taken  time.Time
+	)
+	for wait.Sleep(ctx, stockPause) {
+		d.mu.Lock()
+		awaited := d.awaited
+		d.awaited = nil
+		d.mu.Unlock()
+		if awaited == nil && (time.Since(taken) < stockEvery || !sought && !d.asked.Load()) {
+			continue
+		}
+		d.asked.Store(false)
+		own := s.history.Held()
+		stocks := s.gatherStocks(ctx, own, wanted)
+		sought = slices.ContainsFunc(slices.Collect(maps.Values(stocks)), func(s stock) bool { return len(s.wanted.Within(own)) > 0 })
+		d.mu.Lock()
+		d.scarce, d.by = needed(own, stocks, s.book.Now())
+		d.mu.Unlock()
+		if taken = time.Now(); awaited != nil {
+			close(awaited)
 		}
 	}
 	return nil
 }
 
-// stocksDue judges the stocks that have come, and returns whom to ask next.
-// A validator that is out of reach holds nothing, and wants what it did.
-func (s *Source) stocksDue() (due []mesh.Peer) {
-	d, own := &s.dependants, s.history.Held()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	wants := func(s stock) bool { return len(s.wanted.Within(own)) > 0 }
-	validators := slices.DeleteFunc(s.peers.others(), func(peer mesh.Peer) bool { return int(peer) >= s.book.Slots() || s.backfill.writtenOff(peer) })
-	maps.DeleteFunc(d.stocks, func(peer mesh.Peer, _ stock) bool { return !slices.Contains(validators, peer) })
-	sought := slices.ContainsFunc(slices.Collect(maps.Values(d.stocks)), wants)
-	if d.scarce, d.by = needed(own, d.stocks, s.book.Now()); !sought {
-		clear(d.stocks)
+// gatherStocks asks the other validators, and notes in wanted what each says that it fetches.
+//
+// One that is behind also wants the heights since its last, as a new disk does before it has jumped. One that has yet to
+// answer may want any. One that is out of reach, or refuses, holds nothing and wants what it last said.
+func (s *Source) gatherStocks(ctx context.Context, own heights.Set, wanted map[mesh.Peer]heights.Set) map[mesh.Peer]stock {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(ctx, stockTimeout)
+	defer cancel()
+	type answer struct {
+		from mesh.Peer
+		stock
+		err error
 	}
-	asked := d.asked.Swap(false)
+	validators := slices.DeleteFunc(s.peers.others(), func(peer mesh.Peer) bool { return int(peer) >= s.book.Slots() || s.backfill.writtenOff(peer) })
+	maps.DeleteFunc(wanted, func(peer mesh.Peer, _ heights.Set) bool { return !slices.Contains(validators, peer) })
+	settled := max(own.Top().Last, feed.LiveLag) - feed.LiveLag // The newest heights are on their way to all.
+	stocks, answers := map[mesh.Peer]stock{}, make(chan answer, len(validators))
 	for _, peer := range validators {
-		if !d.open[peer] && (sought || asked) {
-			d.open[peer], due = true, append(due, peer)
+		stocks[peer] = stock{wanted: heights.Above(0, settled).Plus(wanted[peer])}
+		calls.Go(func() {
+			told, err := s.askStock(ctx, peer)
+			answers <- answer{peer, told, err}
+		})
+	}
+	for left, grace := len(validators), time.After(stockPause); left > 0; {
+		select {
+		case a := <-answers:
+			if left--; a.err == nil {
+				wanted[a.from] = a.wanted
+				stocks[a.from] = stock{a.held, a.wanted.Plus(heights.Above(a.held.Top().Last, settled))}
+			} else if ctx.Err() == nil {
+				stocks[a.from] = stock{wanted: wanted[a.from]}
+			}
+		case <-grace:
+			grace = nil
+		}
+		if grace == nil {
+			if scarce, _ := needed(own, stocks, s.book.Now()); len(scarce) == 0 {
+				break // No other answer could change that.
+			}
 		}
 	}
-	return due
+	return stocks
 }
 
-func (s *Source) askStock(ctx context.Context, peer mesh.Peer) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
-	var told stock
+func (s *Source) askStock(ctx context.Context, peer mesh.Peer) (stock, error) {
 	reply, err := s.config.Network.Call(ctx, peer, topicStock, nil)
-	if err == nil {
-		told, err = parseStock(reply)
+	if err != nil {
+		return stock{}, err
 	}
-	d := &s.dependants
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if delete(d.open, peer); err != nil {
-		told = stock{wanted: d.stocks[peer].wanted}
-	}
-	d.stocks[peer] = told
+	return parseStock(reply)
 }
 
 // neededBy returns [Status.Needed], and says by whom.
@@ -137,5 +195,5 @@ func (s *Source) neededBy() (heights.Set, string) {
 	if len(by) == 0 {
 		return nil, ""
 	}
-	return scarce, s.peers.names(by) + " has yet to fetch older history that few but this node have, so keep this disk: " + writeOffAdvice
+	return scarce, s.peers.names(by) + " may yet have to fetch history that few but this node have, so keep this disk: " + writeOffAdvice
 }

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/history/heights"
@@ -60,4 +62,61 @@ func TestAValidatorSaysThatItsDiskIsNeededUntilAnotherHasFetchedFromIt(t *testin
 	if awaitNeed(false); len(n.nodes[0].Sought()) > 0 {
 		t.Errorf("the new disk still seeks %v", n.nodes[0].Sought())
 	}
+}
+
+// A stocked network has the other validators answer for their stocks, and hang if they have none.
+type stocked struct {
+	mesh.Network
+	stocks sync.Map
+}
+
+func (n *stocked) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, _ []byte) ([]byte, error) {
+	if s, has := n.stocks.Load(to); has {
+		return s.(stock).encode(), nil
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+// No validator has asked this one for anything, and no time passes between a change and the check.
+func TestACheckSeesWhatTheOthersNeedAtThatMoment(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w, old, _ := behindSlowKeeper(t, Config{Snapshots: true}, 0, false)
+		config, network := old.config, &stocked{Network: old.config.Network}
+		config.Network = network
+		s := New(config)
+		t.Cleanup(s.replay.close)
+		for _, h := range w.heights {
+			h.Write(t, s.history)
+		}
+		var watching sync.WaitGroup
+		watching.Go(func() { _ = s.WatchDependants(t.Context()) })
+		t.Cleanup(watching.Wait)
+		last, _ := s.history.Last()
+		whole, pruned := &stock{held: heights.Above(0, last-1)}, &stock{held: heights.Above(50, last)}
+		for _, c := range []struct {
+			name   string
+			stocks [3]*stock // each of two of the seven validators
+			needed bool
+		}{
+			{"nobody wants any", [3]*stock{pruned, pruned, pruned}, false},
+			{"some have jumped", [3]*stock{{pruned.held, heights.Above(0, 50)}, pruned, whole}, true},
+			{"they have fetched all", [3]*stock{whole, pruned, whole}, false},
+			{"new disks have yet to jump", [3]*stock{{}, pruned, whole}, true},
+			{"others could feed them", [3]*stock{{}, whole, whole}, false},
+			{"some hang", [3]*stock{nil, pruned, whole}, true},
+			{"others could feed those", [3]*stock{nil, whole, whole}, false},
+		} {
+			network.stocks.Clear()
+			for i, peer := range s.peers.others() {
+				if told := c.stocks[i%len(c.stocks)]; told != nil {
+					network.stocks.Store(peer, *told)
+				}
+			}
+			if must.Do(s.TakeStock(t.Context())); s.Status().Needed > 0 != c.needed {
+				t.Errorf("%s, and %d heights are needed", c.name, s.Status().Needed)
+			}
+		}
+	})
 }

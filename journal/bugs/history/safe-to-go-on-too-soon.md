@@ -13,7 +13,14 @@ Those that are wanted, and that others with over a third of the power do not hol
 **Cost.** A load balancer must name its applications, or it drops a node during a backfill. Where the honest others have no more than a third, one liar can hold `status --wait` until it is written off.
 The requests have a topic of their own, which an earlier release refuses.
 
-**What is left.** The keeper learns of a want up to two seconds after it is asked, or twelve if it has long been asked in vain, and forgets an absent peer's at a restart. It knows nothing of a new disk that has not yet jumped.
-So the handbook still has the operator wait on the new disk.
+**A second fix.** The keeper learnt of a want up to two seconds late, or twelve if it had long been asked in vain. It knew nothing of a new disk that had not yet jumped. So its check could still pass too soon.
+Now a check that would pass first asks all validators, and goes by answers to requests that were sent after it came. `status --wait` ends with that check.
+A validator that is over three heights behind counts as wanting the rest, and one in reach that has not answered as wanting all. Checks share their requests, which go out at most twenty times a second.
+
+It costs such a check up to 50 ms and a round trip, or 10 s if the verdict depends on a peer that hangs. Checks that name applications ask nobody.
+
+**What is left.** A validator that is down counts as wanting only what it last said, which a restart of the keeper forgets. If it counted as wanting all, a dead one would hold whichever node had pruned least.
+So the handbook still says to empty no disk while a peer is down. Plain `status` shows the last answers.
 
 **Tests.** `TestOnlyALoadBalancersCheckPassesDuringABackfill`, `TestAHeightIsNeededWhileOneWantsItAndNoThirdHasIt` and `TestAValidatorSaysThatItsDiskIsNeededUntilAnotherHasFetchedFromIt`.
+For the second fix: `TestACheckSeesWhatTheOthersNeedAtThatMoment`, `TestAHealthCheckAsksTheOtherValidatorsBeforeItPasses` and `TestAWaitEndsOnlyOnceTheNodeHasAskedWhetherItIsNeeded`.

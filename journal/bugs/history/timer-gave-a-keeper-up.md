@@ -13,6 +13,9 @@ An archive's copy no longer passes a height over a read error of the disk.
 
 **Cost.** A dead or lying validator, or one that does not list the archive, keeps a late archive unready until its operator writes that peer off. The same holds for `status --wait` on a validator that misses heights.
 
+**Why the wait has no end.** At 5083a1bd liars held an archive for under an hour, but only since a timer gave up honest keepers too. At any deadline both have listed the heights and sent nothing, so one copy of an application must either wait or skip.
+To skip, and replay once the heights come, would need a second copy, or a program that still has the old rules and may be away for the whole replay. Neither was built. `TestALiarKeepsNoArchiveFromTheNewestStateForGood` is expected to fail.
+
 **What is left.** A follower's `status --wait` does not wait for an absent validator, which need not admit it.
 
 **Tests.** `TestAnArchiveSkipsAHeightOnlyOnceEachPeerHasDeclinedItOrIsWrittenOff`, `TestABackfillAwaitsAKeeperUntilThatIsWrittenOff`, `TestAnArchiveSkipsNoHeightThatItsOwnDiskFailsToRead` and `TestANewArchiveFillsItselfFromAnOldOne`.
