@@ -13,5 +13,7 @@
 **After a change of keys** the archive never connected, as the same test showed on an amended network. It refused the new key, and the waiting node served no links. It now does: `TestAnArchiveThatHasMissedAChangeOfKeysReturnsToAFullValidator`.
 
 **Open.** A height that the archive lacks and no validator can read stops pruning there. To prune above it takes a hole, and holes are cut only over heights that are empty for an absent application. That was not tried.
+A claim names the first height that the archive lacks and its gaps, but no later height that lacks only results. So a hole above the first could take receipts that the archive needs.
+Nor may the archive just leave that height out of its claim: the validator may still have its receipts, and would prune them.
 
 **Tests.** `TestAValidatorThatAnAbsentArchiveHasFilledGoesOnOnceThatReturns` and `TestAFullArchiveStartsOnceItMayPrune`. `TestOneHeightThatAnArchiveLacksHoldsNoOthers` is expected to fail.
