@@ -64,12 +64,9 @@ func TestAFollowerGetsItsNextPassFromAnotherValidator(t *testing.T) {
 // A removed validator that still runs is cut off like this one, and knows no more. Its refusal sends a follower to the others.
 func TestAValidatorThatIsCutOffGivesNoPass(t *testing.T) {
 	validators, f := startWithPass(t, 2)
-	v := validators[0]
-	Await(t, "a first height", func() bool { return strings.Contains(v.Logs(), "the node is ready") })
-	Kill(validators[1])
-	Await(t, "it to refuse", func() bool {
-		body := strings.NewReader(fmt.Sprintf(`{"nodeKey": %q}`, passOf(f).Follower.String()))
-		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+v.API+"/megablock.api.v1.NodeService/GetPass", body))
+	says := func(method, body, text string) bool {
+		url := "http://" + validators[0].API + "/megablock.api.v1.NodeService/" + method
+		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, url, strings.NewReader(body)))
 		request.Header.Set("Authorization", "Bearer bank")
 		request.Header.Set("Content-Type", "application/json")
 		response, err := http.DefaultClient.Do(request)
@@ -78,7 +75,12 @@ func TestAValidatorThatIsCutOffGivesNoPass(t *testing.T) {
 		}
 		defer response.Body.Close()
 		answer, _ := io.ReadAll(response.Body)
-		return strings.Contains(string(answer), "CATCHING_UP")
+		return strings.Contains(string(answer), text)
+	}
+	Await(t, "a first height", func() bool { return says("GetStatus", "{}", `"height"`) })
+	Kill(validators[1])
+	Await(t, "it to refuse", func() bool {
+		return says("GetPass", fmt.Sprintf(`{"nodeKey": %q}`, passOf(f).Follower.String()), "CATCHING_UP")
 	})
 }
 
