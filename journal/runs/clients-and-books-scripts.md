@@ -18,3 +18,12 @@ The load of books at e34c1e50 found no difference in 5,283 receipts, 7,775 movem
 
 `TestGoAndThePageRefuseForgeriesOnAnAmendedChain` tells Go 50 lies, and the page the 28 that bear on its views. It found no fault.
 Its first form for the page shortened the page's time limit, and under load then often passed without a lie having been judged. It now waits until the page has refused the same reply five times.
+
+## Again at 9270abea
+
+All 56 ran on that program, three at a time on three shared cores, with outside-9 and leads-3 as adapted above. The clients' sources were being mended meanwhile.
+55 passed at once. outside-13 was not staged, since the TypeScript client did not compile at that moment. It passed at 15e6b109, as did the ten others that were repeated there because they touch what had changed.
+
+The load of books at e1b296ec found no difference in 10,236 receipts, 14,498 movements, 514 pages and 20 statements.
+
+Five tests had never been seen to fail. With its fix taken out, each did: those of quay-1 (in Go), quay-2 (at its gateway), quay-5, quay-7 and quay-8 (at its first case). So did the new one of quay-3.
