@@ -142,7 +142,10 @@ func TestALiarThatChangesItsStintProlongsNoWait(t *testing.T) {
 	inFencedArena(t, rebooted, func(t *testing.T, a *arena, s *seat) {
 		a.stop(0, liar)
 		lying, number := a.seats[liar].voter, uint64(math.MaxInt64)
-		a.traitor(liar).Serve(wire.AskTopic, func(context.Context, mesh.Peer, []byte) ([]byte, error) {
+		a.traitor(liar).Serve(wire.AskTopic, func(_ context.Context, from mesh.Peer, _ []byte) ([]byte, error) {
+			if from != rebooted {
+				return wire.Answer{}.Append(nil), nil
+			}
 			old := lying.signedStint()
 			number++
 			lying.stint.Number = number
