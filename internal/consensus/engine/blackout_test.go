@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/mesh"
 )
 
 func TestAPowerLossOfAllEndsByItself(t *testing.T) {
@@ -90,6 +94,32 @@ func TestARebootComesToBelieveAKeyThatHasRebootedManyTimes(t *testing.T) {
 		others[1].show(9, 0)
 		if a.reboot(0); !a.within(witnessPatience, func() bool { return a.seats[0].voter.signer.Record().BarredRounds[0] > 9 }) {
 			t.Error(a.seats[0].Status().Reason)
+		}
+	})
+}
+
+// Each of the two sees a quorum of openings without the other's, and so goes on to the next round.
+func TestAPowerLossOfAllEndsAlthoughTwoMissEachOthersOpenings(t *testing.T) {
+	t.Parallel()
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.start(0, 1, 2, 3)
+		must.Get(a.seats[0].Await(t.Context(), 3))
+		a.stop(0, 1, 2, 3)
+		a.withhold = func(from, to int, s signer.Statement) bool { return s.IsOpening() && from%2 == 1 && to%2 == 1 }
+		a.reboot(0, 1, 2, 3)
+		for _, s := range a.seats {
+			honest, began := newResponder(s.Engine), time.Now()
+			s.plug.Serve(wire.AskTopic, func(ctx context.Context, from mesh.Peer, request []byte) ([]byte, error) {
+				reply, err := honest.answer(ctx, from, request)
+				if answer, _ := wire.ParseAnswer(reply); err == nil && time.Since(began) < 3*time.Second { // as if those had come before the openings
+					answer.Votes = slices.DeleteFunc(answer.Votes, func(v wire.Vote) bool { return v.IsOpening() })
+					reply = answer.Append(nil)
+				}
+				return reply, err
+			})
+		}
+		if !a.advancesWithin(time.Minute) {
+			t.Error(a.seats[1].Status().Reason)
 		}
 	})
 }
