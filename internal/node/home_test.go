@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/megablock/internal/base/durable"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/node/config"
@@ -32,6 +33,26 @@ func TestTheDataStopsAnEarlierBuildAndNotThisOne(t *testing.T) {
 	s.genesis = historytest.Genesis(2, 1, 10)
 	if err := s.claimData(); err == nil || strings.Contains(err.Error(), "newer-format") {
 		t.Errorf("under another genesis: %v", err)
+	}
+}
+
+// The inventory lists each file that has been made durable.
+func TestAStartSyncsEachSecretOfARestoredBackup(t *testing.T) {
+	t.Parallel()
+	home := config.Home(t.TempDir())
+	s := &settings{home: home, config: config.Default(), data: home.Data(config.Default()), genesis: historytest.Genesis(1, 1, 10)}
+	s.config.API.TLSCertificate, s.config.API.TLSKey = "api.pem", "api.key"
+	must.Do(os.MkdirAll(string(s.data), 0o700))
+	listed := func() int64 {
+		must.Do(s.syncHome())
+		return must.Get(os.Stat(filepath.Join(string(s.data), durable.InventoryName))).Size()
+	}
+	for _, name := range []string{"keys/node.key", "next/keys/node.key", "succession.pem", "pass", "pass.json", "api.pem", "api.key"} {
+		must.Do(os.MkdirAll(filepath.Dir(home.Path(name)), 0o700))
+		before := listed()
+		if must.Do(os.WriteFile(home.Path(name), []byte(name), 0o600)); listed() <= before {
+			t.Errorf("%s has not been synced", name)
+		}
 	}
 }
 
