@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/base/wait"
@@ -64,35 +65,43 @@ func TestAValidatorSaysThatItsDiskIsNeededUntilAnotherHasFetchedFromIt(t *testin
 	}
 }
 
-// A stocked network has the other validators answer for their stocks, and hang if they have none.
+// A stocked network has the other validators answer for their stocks, hang if they have none, and be down if theirs is nil.
 type stocked struct {
 	mesh.Network
 	stocks sync.Map
 }
 
 func (n *stocked) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, _ []byte) ([]byte, error) {
-	if s, has := n.stocks.Load(to); has {
+	if s, has := n.stocks.Load(to); has && s == nil {
+		return nil, mesh.ErrDown
+	} else if has {
 		return s.(stock).encode(), nil
 	}
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
 
+// watchingKeeper returns one of seven validators, which has every height.
+func watchingKeeper(t *testing.T) (*Source, *stocked) {
+	w, old, _ := behindSlowKeeper(t, Config{Snapshots: true}, 0, false)
+	config, network := old.config, &stocked{Network: old.config.Network}
+	config.Network = network
+	s := New(config)
+	t.Cleanup(s.replay.close)
+	for _, h := range w.heights {
+		h.Write(t, s.history)
+	}
+	var watching sync.WaitGroup
+	watching.Go(func() { _ = s.WatchDependants(t.Context()) })
+	t.Cleanup(watching.Wait)
+	return s, network
+}
+
 // No validator has asked this one for anything, and no time passes between a change and the check.
 func TestACheckSeesWhatTheOthersNeedAtThatMoment(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		w, old, _ := behindSlowKeeper(t, Config{Snapshots: true}, 0, false)
-		config, network := old.config, &stocked{Network: old.config.Network}
-		config.Network = network
-		s := New(config)
-		t.Cleanup(s.replay.close)
-		for _, h := range w.heights {
-			h.Write(t, s.history)
-		}
-		var watching sync.WaitGroup
-		watching.Go(func() { _ = s.WatchDependants(t.Context()) })
-		t.Cleanup(watching.Wait)
+		s, network := watchingKeeper(t)
 		last, _ := s.history.Last()
 		whole, pruned := &stock{held: heights.Above(0, last-1)}, &stock{held: heights.Above(50, last)}
 		for _, c := range []struct {
@@ -117,6 +126,21 @@ func TestACheckSeesWhatTheOthersNeedAtThatMoment(t *testing.T) {
 			if must.Do(s.TakeStock(t.Context())); s.Status().Needed > 0 != c.needed {
 				t.Errorf("%s, and %d heights are needed", c.name, s.Status().Needed)
 			}
+		}
+	})
+}
+
+func TestASoleKeeperIsNeededWhileAnotherValidatorIsDown(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "a validator that is down, and may have been emptied, holds up no other's check")
+	synctest.Test(t, func(t *testing.T) {
+		s, network := watchingKeeper(t)
+		for _, peer := range s.peers.others() {
+			network.stocks.Store(peer, stock{held: heights.From(50)})
+		}
+		network.stocks.Store(s.peers.others()[0], nil)
+		if must.Do(s.TakeStock(t.Context())); s.Status().Needed == 0 {
+			bug.Errorf("it says that nobody needs its disk")
 		}
 	})
 }

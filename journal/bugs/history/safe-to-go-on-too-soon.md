@@ -20,7 +20,7 @@ A validator that is over three heights behind counts as wanting the rest, and on
 It costs such a check up to 50 ms and a round trip, or 10 s if the verdict depends on a peer that hangs. Checks that name applications ask nobody.
 
 **What is left.** A validator that is down counts as wanting only what it last said, which a restart of the keeper forgets. If it counted as wanting all, a dead one would hold whichever node had pruned least.
-So the handbook still says to empty no disk while a peer is down. Plain `status` shows the last answers.
+So the handbook still says to empty no disk while a peer is down. `TestASoleKeeperIsNeededWhileAnotherValidatorIsDown` is expected to fail. Plain `status` shows the last answers.
 
 **Tests.** `TestOnlyALoadBalancersCheckPassesDuringABackfill`, `TestAHeightIsNeededWhileOneWantsItAndNoThirdHasIt` and `TestAValidatorSaysThatItsDiskIsNeededUntilAnotherHasFetchedFromIt`.
 For the second fix: `TestACheckSeesWhatTheOthersNeedAtThatMoment`, `TestAHealthCheckAsksTheOtherValidatorsBeforeItPasses` and `TestAWaitEndsOnlyOnceTheNodeHasAskedWhetherItIsNeeded`.
