@@ -183,7 +183,7 @@ func (r *Replica) publish(ctx context.Context, message string, e evidence, copie
 	for _, st := range copies {
 		e.addStep(st.task, st.results, st.Root)
 	}
-	e.Transaction = r.firstDifference(ctx, copies)
+	e.Transaction = r.firstDifference(ctx, copies, message == dissentMessage)
 	label := strconv.FormatUint(uint64(height), 10)
 	if message == splitMessage {
 		label = "split" // One faulty proposer can stage any number, so each replaces the last.
@@ -207,8 +207,8 @@ func (r *Replica) publish(ctx context.Context, message string, e evidence, copie
 }
 
 // firstDifference returns the first transaction of some steps for which a validator
-// that reported another result has another fingerprint, or zero.
-func (r *Replica) firstDifference(ctx context.Context, steps []step) format.ID {
+// that reported another result has another fingerprint, or zero. Steps that are decided have a quorum, whose reports may still be on their way.
+func (r *Replica) firstDifference(ctx context.Context, steps []step, decided bool) format.ID {
 	if r.peers == nil {
 		return format.ID{}
 	}
@@ -226,9 +226,9 @@ func (r *Replica) firstDifference(ctx context.Context, steps []step) format.ID {
 				return true // Whoever contradicts a quorum has nothing to say of this copy.
 			}
 			witnesses = r.tally().Opponents(st.input, st.Result)
-			return agreed || len(witnesses) > 0
+			return agreed || !decided && len(witnesses) > 0
 		})
-		if id := r.differenceIn(ctx, &st, witnesses, agreed); id != (format.ID{}) || ctx.Err() != nil {
+		if id := r.differenceIn(ctx, &st, witnesses, agreed || decided); id != (format.ID{}) || ctx.Err() != nil {
 			return id
 		}
 	}
