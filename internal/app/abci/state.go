@@ -95,6 +95,9 @@ func (a *Adapter) resume() error {
 	if len(spans) == 0 {
 		return a.startAtGenesis()
 	}
+	if spans.last().first == 0 && a.hasLaterGenesis() {
+		return a.makeGenesis()
+	}
 	settled, err := a.journal.block(spans.last().block)
 	saved, savedErr := a.journal.saved()
 	rules, rulesErr := a.journal.number(lastRules)
@@ -123,7 +126,7 @@ func (a *Adapter) resume() error {
 		a.process.stop()
 		number, start, err = a.comeBack(settled.number)
 	}
-	lost := errors.Is(err, errForgotten) || upgraded && errors.Is(err, errRunsOtherwise)
+	lost := errors.Is(err, errForgotten) || (a.config.Rules > 0 || a.config.RulesFrom > 0) && errors.Is(err, errRunsOtherwise)
 	if lost && a.maySkip() {
 		return errors.Join(a.awaitSnapshot(err), a.begin(spans, settled.root(), settled.number, saved))
 	}
@@ -350,6 +353,19 @@ func (a *Adapter) startAtGenesis() error {
 	if hasFiles(a.stateDir()) || len(a.copies) > 0 {
 		return a.unusable(fmt.Errorf("%s has a state, and the journal that says which heights it belongs to is lost or damaged", a.config.Dir))
 	}
+	return a.makeGenesis()
+}
+
+// hasLaterGenesis reports whether a later release has made the state of height 0, and nothing has run since.
+// That one cannot know whether it has the genesis's rules, and its state may be one that the chain never had.
+func (a *Adapter) hasLaterGenesis() bool {
+	rules, _ := a.journal.number(genesisRules)
+	from, _ := a.journal.number(genesisRulesFrom)
+	begun, err := a.journal.lastBegun()
+	return err == nil && begun <= 1 && (uint64(rules) > a.config.Rules || format.Height(from) > a.config.RulesFrom)
+}
+
+func (a *Adapter) makeGenesis() error {
 	var first *block
 	if err := a.buildAnew(0, func() (err error) {
 		first, err = a.initChain()
@@ -357,7 +373,10 @@ func (a *Adapter) startAtGenesis() error {
 	}); err != nil {
 		return err
 	}
-	return a.adopt(0, func() (*block, error) { return first, a.journal.addBlock(first) })
+	return a.adopt(0, func() (*block, error) {
+		return first, errors.Join(a.journal.addBlock(first),
+			a.journal.setNumber(genesisRules, int64(a.config.Rules)), a.journal.setNumber(genesisRulesFrom, int64(a.config.RulesFrom)))
+	})
 }
 
 // initChain brings an application without state to block 1, and returns that.

@@ -1,0 +1,87 @@
+package abci
+
+import (
+	"context"
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/cometbft/cometbft/abci/types"
+
+	"tidewater.example/megablock/internal/base/knownbug"
+)
+
+// A laterRelease has another store, and so gives every block another hash. It may also refuse the first genesis.
+type laterRelease struct {
+	types.Application
+	refuses bool
+}
+
+func (l laterRelease) InitChain(ctx context.Context, request *types.RequestInitChain) (*types.ResponseInitChain, error) {
+	if l.refuses {
+		return nil, errors.New("that genesis is of an earlier release")
+	}
+	return l.Application.InitChain(ctx, request)
+}
+
+func (l laterRelease) FinalizeBlock(ctx context.Context, request *types.RequestFinalizeBlock) (*types.ResponseFinalizeBlock, error) {
+	changed := *request
+	changed.Txs = append([][]byte{[]byte("store=2")}, request.Txs...)
+	response, err := l.Application.FinalizeBlock(ctx, &changed)
+	if err == nil {
+		response.TxResults = response.TxResults[1:]
+	}
+	return response, err
+}
+
+func (p program) later(dir string, refuses bool) Config {
+	config := p.wrapped(func(app types.Application) types.Application { return laterRelease{app, refuses} }).config(dir)
+	config.Rules = 1
+	return config
+}
+
+func TestAnEarlierProgramTakesOverNoGenesisThatALaterOneHasRun(t *testing.T) {
+	t.Parallel()
+	p, dir := snapshotting(1), shortDir(t)
+	want, later := p.start(t, shortDir(t)).info().Root, open(t, p.later(dir, false))
+	if later.info().Root == want {
+		t.Fatal("the releases have the same genesis")
+	}
+	check(t, later.close())
+	earlier := p.start(t, dir)
+	if got := earlier.info().Root; got != want {
+		t.Errorf("the earlier program starts from %s, not %s", got, want)
+	}
+	check(t, earlier.close())
+	if got := open(t, p.later(dir, false)).info().Root; got != want {
+		t.Errorf("after an upgrade the root is %s, not %s", got, want)
+	}
+}
+
+func TestFilesFromBeforeAnUpgradeGiveWayToASnapshotAfterLaterBlocks(t *testing.T) {
+	t.Parallel()
+	p, dir, backup := snapshotting(1), shortDir(t), shortDir(t)
+	r := p.start(t, dir)
+	r.advance(1)
+	check(t, os.CopyFS(backup, os.DirFS(r.stateDir())))
+	r.advance(2)
+	check(t, r.close())
+	config := p.faultyOn("height=").config(dir)
+	config.Rules = 1
+	r = open(t, config)
+	request := segment(r.info().Version, 3, "a=b")
+	request.Rules = 1
+	response, err := r.Execute(t.Context(), request)
+	check(t, err)
+	r.commit(response.Version, 3)
+	check(t, errors.Join(r.close(), os.RemoveAll(r.stateDir()), os.Rename(backup, r.stateDir())))
+	if !open(t, config).info().NeedsSnapshot {
+		t.Error("it does not ask for a snapshot")
+	}
+}
+
+func TestAReleaseThatRefusesTheFirstGenesisStartsOnANewDisk(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "an upgraded ABCI application must run the first genesis before it can import")
+	wantStart(t, snapshotting(1).later(shortDir(t), true), bug.Errorf)
+}
