@@ -12,4 +12,7 @@ Each script of the area ran once on 5083a1bd, with applications built from that 
 
 The last two ran again with one change each, on 5083a1bd and 71e0e4cf. In apps-9 the payer gives `--growth 1000`. In apps-10 the operator follows the new advice if it is given. Both then show the bug before, and not after.
 
+At 9270abea all 17 ran again, with the same verdicts. apps-9 was right, since its sender is a founder. It passes unchanged now that [founders have holdings of their own](../bugs/execution/holdings-were-used-up.md).
+apps-10 cannot pass unchanged on a mended program. With the new advice it passed again.
+
 The audit's model of rules 3 reached a real node's root after 330 calls of invoices. Neither it nor that of `trial` was run up to the point where references are forgotten.
