@@ -39,3 +39,5 @@ With the engine of 8aac5e6a, 30,000 more were run: 750116201 to 750132400, 50020
 |---|---|---|
 | 10006156 | A dissenter did not vote within 30 s of the calm. Its own copy was still sluggish, at over 2 s a call, and had five heights to run. It agreed 5 s later. | Promise 4 demands that wait. The simulation now allows two such calls for each height that is left. |
 | 1500010202 | A vote for the first charter was ordered after an application had been added, and rejected for its count of programs. | The node is right, and votes anew. The oracle lacked that rule. |
+
+About 7,000 further seeds at 67333106 found two bugs: [a halt after a power loss](../bugs/consensus/two-recoveries-missed-each-others-openings.md) (10010806) and [an exit](../bugs/consensus/session-ended-without-a-reason.md) (1000010281). The 30,000 came before those fixes.
