@@ -12,7 +12,7 @@ import (
 
 // This file keeps a transaction from applying long after its not_after while the chain's time is late.
 //
-// Each voter goes by its own clock, so right ones on a third of the power deny such a block its polka. Proposers
+// Each voter goes by its own clock if any other seconds it, so right ones on a third of the power deny such a block its polka. Proposers
 // leave out what a quorum might refuse, and doors hold back still more. This changes votes, and never a result.
 
 const (
@@ -27,19 +27,22 @@ const (
 
 var errOverdue = errors.New("it has a transaction whose not_after has long passed by this node's clock, though not by the chain's time")
 
-// Clocks says what time other validators have shown, or this one if that is later. Its methods must not block.
+// Clocks says what time this validator and the others have shown. Its methods must not block.
 type Clocks interface {
 	// Now returns a time that a quorum's clocks have not passed.
 	Now() time.Time
 	// Latest returns the furthest that any has shown.
 	Latest() time.Time
+	// Seconded returns this node's, or less if no other's has come so far.
+	Seconded() time.Time
 }
 
 // ownClock stands in where no other is known.
 type ownClock struct{}
 
-func (ownClock) Now() time.Time    { return time.Now() }
-func (ownClock) Latest() time.Time { return time.Now() }
+func (ownClock) Now() time.Time      { return time.Now() }
+func (ownClock) Latest() time.Time   { return time.Now() }
+func (ownClock) Seconded() time.Time { return time.Now() }
 
 // An overdue is the moments, in Unix milliseconds, that have long passed although a height's time has yet to show that.
 type overdue struct {

@@ -13,6 +13,7 @@ import (
 )
 
 func (n *node) Now() time.Time    { return time.Now().Add(n.clockLag) }
+func (*node) Seconded() time.Time { return time.Now() }
 func (n *node) Latest() time.Time { return n.Now().Add(n.furthestLead) }
 
 // withFile hands a test four validators whose chain gains a second a height, and a file that has so long to live.

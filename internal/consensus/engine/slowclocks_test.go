@@ -178,3 +178,20 @@ func TestAFastClockCountsOnlyWhileEveryQuorumNeedsIt(t *testing.T) {
 		check("once the fast one is down", 0, 0)
 	})
 }
+
+// Its nil votes would fail the rounds in which another's prevote is late.
+func TestALoneFastClockIsNotSecondedAndARightOneIsAfterAHalt(t *testing.T) {
+	t.Parallel()
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.seats[3].skew = time.Hour
+		a.start(0, 1, 2, 3)
+		must.Get(a.seats[3].Await(t.Context(), 5))
+		for range 2 {
+			if off := time.Until(a.seats[3].Seconded()); off.Abs() > time.Second {
+				t.Errorf("it is off by %v", off)
+			}
+			a.setCut(func(int, int) bool { return true })
+			time.Sleep(time.Minute)
+		}
+	})
+}

@@ -14,15 +14,15 @@ This had been argued against, since "a lane is a chain" and one file would hold 
 
 | Choice | Why |
 |---|---|
-| A voter goes by its own clock alone | By what over a third has shown, a right clock that hears only a slow one and a liar would vote. |
+| A voter goes by its own clock, as far as any one other has come | By what over a third has shown, a right clock that hears only a slow one and a liar would vote. At first it went by its own alone. Then one fast clock's nil votes failed the rounds in which a far validator's prevote was late, and files and their batches lapsed (pendulum-1, from a model-run test of this fix). `TestALoneFastClockIsNotSecondedAndARightOneIsAfterAHalt` |
 | Doors and proposers go by the earliest time that a quorum of those who vote accepts | With one of four down and one fast, each height with such a file would otherwise fail its rounds, and a stranger's files would spoil every batch. |
 | After two failed rounds a proposer heeds any clock | A liar that shows the right time and votes nil makes the quorum need a fast clock. A height that takes longer still is built empty, as after any pause, so this adds no halt. |
 | Not built: a second time in the manifest, by which ordering rejects the file at once | It holds no batch. But a lying proposer could have timely files rejected, and every client parses the manifest. |
 
-**Cost.** With one of four down and one clock fast, files that would end within its lead are held back. Before, they were paid. That validator sees just what it would if its clock were the only right one.
+**Cost.** With one of four down and one clock fast, files that would end within its lead are held back. Before, they were paid. Two fast clocks, or one that a liar seconds, can still fail rounds beside a far validator, and such files then lapse.
 The other transactions of a held batch may expire, and their clients send them anew. Only a batch that has waited for a leeway after its admission is held, as in a halt or where a height takes over 5 s. While the chain's time is less than a leeway late, nothing is searched.
 
-**What remains.** Within the three leeways a file is still judged by the chain's time, which trails by two heights in any case. A block that got its polka in time is decided however late, since validators are locked on it. A quorum that is all slow or faulty cannot know the time.
+**What remains.** Within the three leeways a file is still judged by the chain's time, which trails by two heights in any case. A block that got its polka in time is decided however late, since validators are locked on it. A quorum that is all slow or faulty cannot know the time, and a voter that has heard no other right clock takes its own for fast.
 
 **Tests.** `TestAnExpiredFileIsNotOrderedWhileTheChainsTimeIsLate` was expected to fail. `TestVotersRefuseAnOverdueFileUnlessItHasAPolka`, `TestAWaitingBundleDoesNotRunPastItsEndWhileTheChainsTimeIsLate`, `TestAnOverdueFileHoldsItsBatchOnlyUntilItExpires`,
 `TestAProposerHeedsALoneClockOnlyAfterRoundsHaveFailed` and `TestAFastClockCountsOnlyWhileEveryQuorumNeedsIt` are new.
