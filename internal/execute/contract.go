@@ -42,7 +42,7 @@ type Config struct {
 	// Proposes reports whether a validator is the proposer of a round that is
 	// under way or about to be. Only its cuts are worth running ahead, and only its bundles rehearsing.
 	Proposes func(validator mesh.Peer, height format.Height, round int) bool
-	// Clocks tell the door and a proposer whether a transaction has ended. They may be nil.
+	// Clocks tell whether a transaction has ended. They may be nil.
 	Clocks Clocks
 	// OnFalseReuse is for tests: see [replica.Config].
 	OnFalseReuse func(error)

@@ -19,7 +19,7 @@ func (x *Executor) LeftOut(height format.Height) time.Time {
 	}
 	// This node has cut all that it could. A lane's owner can have more cleared just afterwards.
 	var since time.Time
-	overdue := x.overdueAt(height, above.before.Time, x.config.Clocks.Now(), 1)
+	overdue := x.overdueAt(height, above.before.Time, x.config.Clocks.Seconded(), 1)
 	if !x.acceptedOwn.Load() {
 		since = x.lanes.LeftOut(x.withOverdue(overdue, above.below.batches))
 	}

@@ -12,8 +12,8 @@ import (
 
 // This file keeps a transaction from applying long after its not_after while the chain's time is late.
 //
-// Each voter goes by its own clock if any other seconds it, so right ones on a third of the power deny such a block its polka. Proposers
-// leave out what a quorum might refuse, and doors hold back still more. This changes votes, and never a result.
+// Voters go by the time that over a third of the power has shown, so fewer fast clocks hold nothing back. Proposers
+// leave out what they might refuse, and doors hold back still more. This changes votes, and never a result.
 
 const (
 	// leastLeeway and two block intervals make for how long after its end a proposer still takes a transaction.
@@ -21,19 +21,19 @@ const (
 	leastLeeway = 5 * time.Second
 	// voterLeeways is how many of those a voter allows. The rest is for the build and the proposal's way.
 	voterLeeways = 3
-	// waryAfter is after how many failed rounds a proposer heeds every clock, since a liar may be making the quorum need a fast one.
+	// waryAfter is after how many failed rounds a proposer heeds every clock, since a liar may have seconded a fast one to some voters.
 	waryAfter = 2
 )
 
-var errOverdue = errors.New("it has a transaction whose not_after has long passed by this node's clock, though not by the chain's time")
+var errOverdue = errors.New("it has a transaction whose not_after has long passed by the validators' clocks, though not by the chain's time")
 
 // Clocks says what time this validator and the others have shown. Its methods must not block.
 type Clocks interface {
-	// Now returns a time that a quorum's clocks have not passed.
+	// Now returns this node's, or a later one if over a third of the power has shown it.
 	Now() time.Time
 	// Latest returns the furthest that any has shown.
 	Latest() time.Time
-	// Seconded returns this node's, or less if no other's has come so far.
+	// Seconded is Now, but no later than over a third has shown.
 	Seconded() time.Time
 }
 
@@ -56,7 +56,7 @@ func (x *Executor) overdueAt(height format.Height, chainTime int64, now time.Tim
 
 // overdueFor returns what this node leaves out as the proposer of a round.
 func (x *Executor) overdueFor(h *openHeight, round contract.Round) overdue {
-	now := x.config.Clocks.Now
+	now := x.config.Clocks.Seconded
 	if round.Failed >= waryAfter {
 		now = x.config.Clocks.Latest
 	}

@@ -105,7 +105,7 @@ func TestAWaitingBundleDoesNotRunPastItsEndWhileTheChainsTimeIsLate(t *testing.T
 	})
 }
 
-// One clock is an hour fast. It may be a liar's, or one that a liar makes the quorum need.
+// One clock is an hour fast. It may be a liar's, or one that a liar has seconded to some voters.
 func TestAProposerHeedsALoneClockOnlyAfterRoundsHaveFailed(t *testing.T) {
 	t.Parallel()
 	withFile(t, time.Minute, touching("a"), func(t *testing.T, c *cluster, file *format.Tx) {

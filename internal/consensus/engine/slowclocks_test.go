@@ -158,37 +158,18 @@ func TestATimeThatIsAheadWaitsForTheClocks(t *testing.T) {
 	})
 }
 
-// Its validator refuses the files that have ended by that clock, so the others must know not to propose them.
-func TestAFastClockCountsOnlyWhileEveryQuorumNeedsIt(t *testing.T) {
+// Their nil votes would fail the rounds in which another's prevote is late, or which need them.
+func TestFastClocksOnUnderAThirdAreNotSecondedAndRightOnesAreAfterAHalt(t *testing.T) {
 	t.Parallel()
-	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
-		a.seats[3].skew = time.Hour
-		check := func(when string, now, latest time.Duration) {
-			must.Get(a.seats[0].Await(t.Context(), a.seats[0].Newest()+2*clockHeights))
-			if a, b := time.Until(a.seats[0].Now()), time.Until(a.seats[0].Latest()); (a-now).Abs() > time.Second || (b-latest).Abs() > time.Second {
-				t.Errorf("%s, a quorum's clocks lead by %v and the furthest by %v", when, a, b)
-			}
-		}
-		a.start(0, 1, 2, 3)
-		check("with all up", 0, time.Hour)
-		a.stop(2)
-		check("beside an outage", time.Hour, time.Hour)
-		a.start(2)
-		a.stop(3)
-		check("once the fast one is down", 0, 0)
-	})
-}
-
-// Its nil votes would fail the rounds in which another's prevote is late.
-func TestALoneFastClockIsNotSecondedAndARightOneIsAfterAHalt(t *testing.T) {
-	t.Parallel()
-	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
-		a.seats[3].skew = time.Hour
-		a.start(0, 1, 2, 3)
+	inArena(t, 0, []int64{1, 1, 1, 1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.seats[0].skew, a.seats[1].skew, a.seats[2].skew = time.Hour, time.Hour, -time.Hour
+		a.start(0, 1, 2, 3, 4, 5)
 		must.Get(a.seats[3].Await(t.Context(), 5))
 		for range 2 {
-			if off := time.Until(a.seats[3].Seconded()); off.Abs() > time.Second {
-				t.Errorf("it is off by %v", off)
+			for _, s := range []*seat{a.seats[0], a.seats[3]} {
+				if off, lead := time.Until(s.Seconded()), time.Until(s.Latest()); off.Abs() > time.Second || lead < time.Hour/2 {
+					t.Errorf("validator %d is off by %v, and the furthest clock that it knows by %v", s.voter.self, off, lead)
+				}
 			}
 			a.setCut(func(int, int) bool { return true })
 			time.Sleep(time.Minute)
