@@ -176,3 +176,25 @@ func TestFastClocksOnUnderAThirdAreNotSecondedAndRightOnesAreAfterAHalt(t *testi
 		}
 	})
 }
+
+func TestAClockThatWasFastForAMomentDoesNotSecondAnotherForGood(t *testing.T) {
+	t.Parallel()
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.seats[0].skew, a.seats[1].skew = time.Hour, time.Hour
+		a.start(0, 1, 2, 3)
+		leadAfter := func(heights int) (lead time.Duration) {
+			for range heights {
+				must.Get(a.seats[0].Await(t.Context(), a.seats[0].Newest()+1))
+				lead = time.Until(a.seats[0].Seconded())
+			}
+			return lead
+		}
+		if leadAfter(5) < time.Hour/2 {
+			t.Fatal("the script has failed: it was never seconded")
+		}
+		a.seats[1].clock.skew.Store(0)
+		if lead := leadAfter(3 * clockHeights); lead.Abs() > time.Second {
+			t.Errorf("it still leads by %v", lead)
+		}
+	})
+}

@@ -16,6 +16,7 @@ This had been argued against, since "a lane is a chain" and one file would hold 
 |---|---|
 | Voters and proposers go by over a third of the power | The first version had each voter go by its own clock. That also guards where only one right clock is heard. But one fast clock's nil votes failed the rounds in which a far validator's prevote was late. All 152 files lapsed, and under a flood of them so did 76 of 126 plain payments (pendulum-1, from a model-run test of that version). |
 | Not by the own clock and any one other | That mended pendulum-1, but two fast clocks of seven would do the same. And a fast proposer still left files out, for a p99 of 2.2 s. |
+| What over a third has shown is forgotten within 16 heights | At first it only rose. A clock that had been fast for 2 s then seconded a lone fast one for good (pendulum-4). `TestAClockThatWasFastForAMomentDoesNotSecondAnotherForGood` |
 | After two failed rounds a proposer heeds any clock | A liar can second a fast clock to some voters and not to the proposer. A height that takes longer still is built empty, as after any pause, so this adds no halt. |
 | Not built: a second time in the manifest, by which ordering rejects the file at once | It holds no batch. But a lying proposer could have timely files rejected, and every client parses the manifest. |
 
