@@ -1,10 +1,7 @@
 package consensus
 
 import (
-	"context"
 	"fmt"
-	"net"
-	"sync"
 	"testing"
 	"time"
 
@@ -40,57 +37,6 @@ func TestANodeSurvivesAGenesisOfManyValidators(t *testing.T) {
 	}
 }
 
-// slowRelay forwards connections to an address, and holds every byte back for a while in each
-// direction. It does not slow the opening of a connection, as a real link would.
-func slowRelay(t *testing.T, address string, delay time.Duration) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	Check(t, err)
-	ctx, cancel := context.WithCancel(context.Background())
-	var tasks sync.WaitGroup
-	t.Cleanup(func() { cancel(); listener.Close(); tasks.Wait() })
-	forward := func(from, to net.Conn) {
-		type chunk struct {
-			due   time.Time
-			bytes []byte
-		}
-		queue := make(chan chunk, 1<<14)
-		tasks.Go(func() {
-			defer close(queue)
-			defer context.AfterFunc(ctx, func() { from.Close() })()
-			for buffer := make([]byte, 32<<10); ; {
-				size, err := from.Read(buffer)
-				queue <- chunk{time.Now().Add(delay), append([]byte(nil), buffer[:size]...)}
-				if err != nil {
-					return
-				}
-			}
-		})
-		tasks.Go(func() {
-			defer to.Close()
-			for c := range queue {
-				time.Sleep(time.Until(c.due))
-				_, _ = to.Write(c.bytes)
-			}
-		})
-	}
-	tasks.Go(func() {
-		for {
-			near, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			far, err := net.Dial("tcp", address)
-			if err != nil {
-				near.Close()
-				continue
-			}
-			forward(near, far)
-			forward(far, near)
-		}
-	})
-	return listener.Addr().String()
-}
-
 // All four validators are honest and up, and every link between them takes a fixed time each way.
 func TestAPaymentSettlesOverSlowLinks(t *testing.T) {
 	t.Parallel()
@@ -99,7 +45,7 @@ func TestAPaymentSettlesOverSlowLinks(t *testing.T) {
 			n := NewNetworkOf(t, BuiltIn("ledger"), 1, 1, 1, 1)
 			relays := map[string]string{}
 			for _, v := range n.Nodes {
-				relays[v.Name] = slowRelay(t, v.Mesh, delay)
+				relays[v.Name] = SlowRelay(t, v.Mesh, delay)
 			}
 			for _, v := range n.Nodes {
 				v.Configure(func(c *config.Config) { c.Mesh.Dial = relays })

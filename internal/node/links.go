@@ -44,11 +44,16 @@ func findSettings(ctx context.Context, home config.Home, kept *inForce, log *slo
 	}
 	if s.awaitsCharter(err) {
 		log.Warn("no charter in this home names its keys, so the node waits for a peer that has one: if the genesis is the right one and this lasts, list a running validator in mesh.seeds")
-		err = s.awaitLinks(ctx, s.isNamed)
-	} else {
-		err = s.fetchLinks(ctx)
+		if err := errors.Join(s.awaitLinks(ctx, s.isNamed), ctx.Err()); err != nil {
+			return nil, err
+		}
+		// That ends at the link with its keys, and its config may name a validator of a later one.
+		s, err = settingsWith(home, kept)
+		if _, stranger := errors.AsType[strangerError](err); !stranger || !s.isNamed() {
+			return s, err
+		}
 	}
-	if err := errors.Join(err, ctx.Err()); err != nil {
+	if err := errors.Join(s.fetchLinks(ctx), ctx.Err()); err != nil {
 		return nil, err
 	}
 	return settingsWith(home, kept)

@@ -9,3 +9,13 @@
 **Fix.** It presents the pass there too.
 
 **Test.** `TestAFollowerWithAPassStartsWithAnAddressForAnAddedValidator` fails without that.
+
+## The same words, for a validator with changed keys
+
+**Found by** a model-run test of the core at 9270abea (abacus-3). On an empty disk and 150 ms from its peers, such a validator exited at its first start, in 6 of 6.
+
+**Cause.** It stopped fetching at the link that named its keys, and its config named a validator of a later one.
+
+**Fix.** If the config still names a stranger then, it fetches the rest, as a second start did.
+
+**Test.** `TestAValidatorWithNewKeysStartsOnAnEmptyDiskWithAnAddressForAnAddedOne`.
