@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/engine/contract"
 	"tidewater.example/megablock/internal/execute/oddity"
@@ -116,6 +117,28 @@ func TestAProposerHeedsALoneClockOnlyAfterRoundsHaveFailed(t *testing.T) {
 			if round.Failed = failed; len(c.proposeIn(round).Cut) != runs {
 				t.Errorf("after %d failed rounds the cut should have %d runs", failed, runs)
 			}
+		}
+	})
+}
+
+func TestASingleThatHasWaitedPastItsEndDoesNotApply(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "only the ordering of a single is bound by its not_after")
+	withFile(t, 2*time.Second, touching("a"), func(t *testing.T, c *cluster, file *format.Tx) {
+		for _, n := range c.nodes {
+			n.process("a").stall(time.Minute)
+		}
+		c.enqueue([]*format.Tx{file})
+		for height := range 8 {
+			c.decideAsOne(height % 4)
+		}
+		before := c.nodes[0].outcome(file.ID)
+		time.Sleep(time.Minute)
+		for height := range 4 {
+			c.decideAsOne(height)
+		}
+		if after := c.nodes[0].outcome(file.ID); before == "pending" && after == "applied" {
+			bug.Errorf("it has applied a minute after its end")
 		}
 	})
 }
