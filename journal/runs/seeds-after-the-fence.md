@@ -41,3 +41,7 @@ With the engine of 8aac5e6a, 30,000 more were run: 750116201 to 750132400, 50020
 | 1500010202 | A vote for the first charter was ordered after an application had been added, and rejected for its count of programs. | The node is right, and votes anew. The oracle lacked that rule. |
 
 About 7,000 further seeds at 67333106 found two bugs: [a halt after a power loss](../bugs/consensus/two-recoveries-missed-each-others-openings.md) (10010806) and [an exit](../bugs/consensus/session-ended-without-a-reason.md) (1000010281). The 30,000 came before those fixes.
+
+At b5474325, with those fixes, **30,000 new seeds all passed:** 750148601 to 750164800, 500225201 to 500233600, 10015841 to 10021120, and 120 with turnover. In the engine, only the memory of `Engine.Seconded` has changed since.
+
+On real processes at 8aac5e6a, K44's fail-back, leads-1 and leads-2 each passed 5 of 5, and `handover-chaos` with `WITH_6=1` passed on seeds 201 to 205.
