@@ -16,7 +16,8 @@
 | The payment names the buyer | Every caller would change, and one buyer's two invoices could still be confused. |
 | Leave the record | Lapsed objects would never give their room back. |
 
-**Cost.** About 30 bytes for each retired reference, so 30 MB where 600 objects lapse a second. A creation reads one page more for each doubling of those.
+**Cost.** About 30 bytes for each retired reference, so 30 MB where 600 objects lapse a second. `TestStateStopsGrowing` counts keys and so still passes, and is now `TestLapsedObjectsKeepNoKeysOfTheirOwn`.
+A creation reads one page more for each doubling of those.
 
 ## Rules 3
 

@@ -39,3 +39,4 @@ Rolls are in memory: if all other validators are down at once while the giver is
 
 Take a validator that is cut off from all others. In one run it then removes a member, and in another it does not. Every other node gets the same messages in both, and so feeds that member's follower in both or in neither.
 A pass is promised to hold at every node until it expires or its validator leaves, and one validator's fault may stop no service. So they feed it. `TestARemovalThatNoValidatorHearsOfEndsTheFeed` shows that, and is expected to fail.
+Peers ask for the list every 1 to 5 s, so a removal in the last seconds before the cut is lost too. Sending it at once would shorten that time and not end it, since the last message can be lost.

@@ -159,7 +159,7 @@ func TestTheLongestChainsHaveMoneyLeft(t *testing.T) {
 	}
 }
 
-func TestStateStopsGrowing(t *testing.T) {
+func TestLapsedObjectsKeepNoKeysOfTheirOwn(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	for _, app := range []App{Names, Escrow, Auction, Invoices} {
 		t.Run(app.String(), func(t *testing.T) {
