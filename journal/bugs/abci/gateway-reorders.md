@@ -21,3 +21,8 @@ A transaction that is rejected without spending its sequence is public, and [may
 The gateway also listens only on loopback now, since it reads and spends as its member for any caller (K72).
 
 **Tests.** `TestAnAccountsTransactionsKeepTheirOrder`, `TestAnAccountWaitsForNoOther`, `TestAnEarlySequenceIsNotPublished`, `TestBytesThatAppliedInAnotherEnvelopeAreNotCalledFailed`.
+
+## An unordered transaction went first
+
+A model-run test at 9270abea read this beside jetty-6. An unordered transaction has the sequence 0, so the outbox sorted it ahead of its signer's waiting ones, whose money it could spend, or which were to fund it.
+It now keeps the place at which it came. `TestAnUnorderedPaymentKeepsItsPlace` fails without that. It was not staged on real processes.

@@ -84,7 +84,7 @@ func (t terms) mayShareSigner(other terms) bool {
 
 // precedes reports whether the other transaction is known to need this one first.
 func (t terms) precedes(other terms) bool {
-	return t.signers != nil && other.signers != nil && t.signers[0] == other.signers[0] && t.sequence < other.sequence
+	return !t.unordered && t.signers != nil && other.signers != nil && t.signers[0] == other.signers[0] && t.sequence < other.sequence
 }
 
 // fieldsIn returns the encoded values of one field, or none if the message is malformed.

@@ -133,13 +133,17 @@ func (c *chain) History(_ context.Context, q client.HistoryQuery, _ client.ReadO
 	return &client.HistoryPage{Entries: entries, Next: format.Cursor{Height: q.Cursor.Height + 1}}, nil
 }
 
+func (c *chain) isOutOfSequence(p payment) bool {
+	return !p.unordered && p.sequence != c.sequences[p.account]
+}
+
 // execute is the application. The lock is held.
 func (c *chain) execute(p payment) format.Outcome {
 	c.published = append(c.published, p)
 	switch {
-	case p.sequence != c.sequences[p.account] && c.screens:
+	case c.isOutOfSequence(p) && c.screens:
 		return format.Outcome{Status: format.Rejected, Code: "abci_screened"}
-	case p.sequence != c.sequences[p.account] || p.failsIn != "":
+	case c.isOutOfSequence(p) || p.failsIn != "":
 		return format.Outcome{Status: format.Rejected, Code: "abci_32", Reason: "the application returned code 32"}
 	case p.unordered && slices.Contains(c.applied, p):
 		return format.Outcome{Status: format.Rejected, Code: "abci_18", Reason: "the application returned code 18"}
@@ -202,7 +206,7 @@ func (c *chain) Query(_ context.Context, q client.Query, _ client.ReadOptions) (
 	switch p := c.payments[strings.TrimPrefix(string(q.Call), "/app/simulate?")]; {
 	case c.blind:
 		return nil, client.ErrGaveUp
-	case p.sequence != c.sequences[p.account]:
+	case c.isOutOfSequence(p):
 		return reject(`code 32: "account sequence mismatch"`)
 	case p.memo == "no fee":
 		return reject(`code 5: "spendable balance 0stake is smaller than 5stake: insufficient funds"`)
@@ -457,6 +461,21 @@ func TestABroadcastThatWasOvertakenGoesFirst(t *testing.T) {
 			synctest.Wait()
 		}
 		callers.Wait()
+	})
+}
+
+func TestAnUnorderedPaymentKeepsItsPlace(t *testing.T) {
+	onChain(t, func(c *chain) {
+		sent := []payment{{account: "alice"}, {account: "alice", sequence: 1}, {account: "alice", unordered: true}, {account: "alice", sequence: 2}}
+		var callers sync.WaitGroup
+		for _, p := range sent {
+			callers.Go(func() { c.broadcast(c.sign(p), "code 0") })
+			synctest.Wait()
+		}
+		callers.Wait()
+		if !slices.Equal(c.applied, sent) {
+			t.Errorf("applied %v, not %v", c.applied, sent)
+		}
 	})
 }
 
