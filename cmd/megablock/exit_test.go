@@ -151,6 +151,16 @@ func TestOrderingsRejectionOfABCIBytesIsNoNever(t *testing.T) {
 	}
 }
 
+func TestALapseOfABCIBytesIsNoNever(t *testing.T) {
+	s := &session{genesis: &genesis.Genesis{Applications: []genesis.Application{{Name: "kv", SinglesOnly: true}, {Name: "notes"}}}}
+	for application, want := range map[string]int{"kv": 3, "notes": 1} {
+		tx := must.Get(format.Draft{Expiry: 1, Legs: []format.Leg{{App: application}}}.Sign(apitest.Key))
+		if err := s.unsettled(tx, &client.SubmitError{ID: tx.ID, Err: client.ErrLapsed}); err == nil || exitStatus(err) != want {
+			t.Errorf("%s: status %d: %v", application, exitStatus(err), err)
+		}
+	}
+}
+
 func TestAMistakeBeforeTheCommandsNameSaysNothingOfThePayment(t *testing.T) {
 	for _, line := range []string{"--home send pay.json", "--home receipt 00", "--unproven reference @alice 7", "sned pay.json", "recipt 00", "tx --ref 1", "tx -reference 1"} {
 		if err := (&cli{stdout: io.Discard, stderr: io.Discard}).run(t.Context(), strings.Fields(line)); err == nil || exitStatus(err) != 64 {

@@ -48,7 +48,7 @@ func (s *session) submit(ctx context.Context, t client.Transaction) (view, error
 	}
 	receipt, err := s.Submit(ctx, t)
 	if err != nil {
-		return nil, unsettled(tx, err)
+		return nil, s.unsettled(tx, err)
 	}
 	charge := make(chan chargeView, 1)
 	go func() { charge <- s.viewCharge(ctx, receipt, tx, <-rows) }()
@@ -58,7 +58,7 @@ func (s *session) submit(ctx context.Context, t client.Transaction) (view, error
 }
 
 // unsettled returns the error of a submission that has ended without a receipt.
-func unsettled(tx *format.Tx, err error) error {
+func (s *session) unsettled(tx *format.Tx, err error) error {
 	sent, ok := errors.AsType[*client.SubmitError](err)
 	if !ok {
 		return err
@@ -66,6 +66,8 @@ func unsettled(tx *format.Tx, err error) error {
 	switch holder, reference := tx.Reference(); {
 	case reference == 0 && sent.MaySettle():
 		return withStatus(exitUnknown, fmt.Errorf("%w\nIt may yet settle: before sending it anew, check 'megablock receipt %s'", err, sent.ID))
+	case errors.Is(err, client.ErrLapsed) && slices.ContainsFunc(tx.Legs, s.isOwnBytes):
+		return withStatus(exitUnknown, fmt.Errorf("%w\nThe nodes that have seen its bytes can send them again: sign a replacement with the same sequence", err))
 	case reference == 0:
 		return withStatus(exitFailure, err)
 	case sent.MaySettle() || errors.Is(err, client.ErrLapsed):

@@ -76,7 +76,7 @@ A signing that has left its reference to another never gives 0: it gives 64 if t
 		case fate.State == client.Pruned:
 			v.Advice = "ask a node that keeps an archive, with --node"
 		case fate.Lapsed(id):
-			v.Status, v.Advice = "lapsed", "it was never ordered and never can be, so it is safe to sign anew"
+			v.Status, v.Advice = "lapsed", "it was never ordered and never can be, so it is safe to sign anew, with the same reference or sequence if it had one"
 			return v, withStatus(exitFailure, client.ErrLapsed)
 		default:
 			v.Advice = "it may yet settle: ask again, and do not sign it anew"

@@ -14,5 +14,8 @@ A repeat of an applied payment exits with 0, but only if its legs, actors and me
 A file whose time is over stays at 3. That its reference is unused is only the nodes' unsigned word, and to prepare it again with that reference is safe anyway.
 What an ABCI application has run and rejected gives 3 too: a wrong sequence can become right, and the bytes are public (outside-14). So does what it has screened out: a model-run test at 9270abea (jetty-5) had such bytes applied later, under a ProcessProposal that checks sequences. `e2e/abci` now wants that status. Such bytes that ordering has rejected are public too: `TestOrderingsRejectionOfABCIBytesIsNoNever`.
 
+A reading of that fix found one more: `tx` gave 1 for such bytes when its last signing had lapsed, although every node that had seen them could wrap them anew. That gives 3 now: `TestALapseOfABCIBytesIsNoNever`, which judges the error alone.
+`receipt` still gives 1 for a lapsed ID, which is true of that signing. An ID is a hash, and no height has the bytes behind it, so nothing tells whether they had a reference or a sequence. Its advice now says to keep either.
+
 Tests: `TestARepeatedPaymentHasTheStatusOfTheFirst`, `TestNoMishapSaysNeverOfAPaymentThatHasApplied`, `TestAnABCIApplicationsRejectionIsNoNever` and `TestAFileThatIsSentEarlyStaysInDoubt`.
 `TestNoCommandSaysNeverOfAPaymentThatCanApply` puts seven stories through eleven mishaps on an amended chain. The harness's `Verdicts` then sends all that was signed or sealed, and holds each status against the chain.
