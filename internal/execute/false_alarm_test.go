@@ -94,3 +94,27 @@ func TestOneValidatorCannotExcuseAnothersDissent(t *testing.T) {
 		}
 	})
 }
+
+// The operator has set the halt height as told, so no earlier program is left to name. Only evidence helps then.
+func TestACopyThatDiffersOnItsWayToTheUpgradesHaltDissents(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		earlier, halt, emptied := c.decide(0), c.decide(0), c.nodes[3]
+		for _, n := range c.nodes {
+			n.stop()
+		}
+		for _, n := range c.nodes[:3] {
+			n.process("a").rulesFrom.Store(uint64(halt.Height + 1))
+			n.process("a").keepsBundles.Store(true)
+			n.start()
+		}
+		emptied.restart("a", wrongVault(500))
+		emptied.halt = halt.Height
+		emptied.start()
+		time.Sleep(30 * time.Second)
+		if alarm := emptied.Status().Applications[partOf("a")].Alarm; alarm == nil || alarm.Height != earlier.Height {
+			t.Errorf("its alarm is %+v", alarm)
+		}
+	})
+}

@@ -80,6 +80,16 @@ func (a *Adapter) launchAndAsk(dir string) (*types.ResponseInfo, error) {
 	return a.process.info(a.life)
 }
 
+// askOnce is [Adapter.launchAndAsk] by a process whose crash fails no adapter. That has ended when it is returned.
+func (c Config) askOnce(ctx context.Context, dir string) (*types.ResponseInfo, *process, error) {
+	a := &Adapter{config: c}
+	a.life, a.fail = context.WithCancelCause(ctx)
+	info, err := a.launchAndAsk(dir)
+	a.fail(nil)
+	a.process.stop()
+	return info, a.process, err
+}
+
 type dialer func(context.Context) (net.Conn, error)
 
 // await waits until somebody is listening, or nobody.

@@ -96,7 +96,10 @@ func (a *Adapter) resume() error {
 		return a.startAtGenesis()
 	}
 	if spans.last().first == 0 && a.hasLaterGenesis() {
-		return a.makeGenesis()
+		// Files that have come further were put there since, and need another journal.
+		if info, _, err := a.config.askOnce(a.life, a.stateDir()); err != nil || info.LastBlockHeight <= 1 {
+			return a.makeGenesis()
+		}
 	}
 	settled, err := a.journal.block(spans.last().block)
 	saved, savedErr := a.journal.saved()
@@ -372,6 +375,14 @@ func (a *Adapter) makeGenesis() error {
 		return err
 	}); err != nil {
 		return err
+	}
+	if hasFiles(a.previousDir()) { // They may be any that the operator has put there.
+		if err := a.shelve(a.previousDir()); err != nil {
+			return err
+		}
+		if err := os.Mkdir(a.previousDir(), 0o700); err != nil {
+			return err
+		}
 	}
 	return a.adopt(0, func() (*block, error) {
 		return first, errors.Join(a.journal.addBlock(first),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cometbft/cometbft/abci/types"
@@ -84,4 +85,41 @@ func TestAReleaseThatRefusesTheFirstGenesisStartsOnANewDisk(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Expect(t, "an upgraded ABCI application must run the first genesis before it can import")
 	wantStart(t, snapshotting(1).later(shortDir(t), true), bug.Errorf)
+}
+
+// A later release has begun at the genesis while the files were away. They are put back for the earlier program.
+func TestAnEarlierProgramDeletesNoFilesThatWerePutBack(t *testing.T) {
+	t.Parallel()
+	for name, hasJournal := range map[string]bool{"with their journal set aside": true, "without it": false} {
+		t.Run(name, func(t *testing.T) {
+			p, dir, away := savingEvery(1), shortDir(t), filepath.Join(shortDir(t), "state")
+			r := p.start(t, dir)
+			r.advance(3)
+			check(t, errors.Join(r.close(), os.WriteFile(filepath.Join(r.stateDir(), "only"), nil, 0o600), os.Rename(r.stateDir(), away)))
+			check(t, r.config.changeJournal(otherJournal{}))
+			if !hasJournal {
+				check(t, r.config.journalDisk().RemoveAll(filepath.Join(r.config.Dir, unusedJournal+"1")))
+			}
+			check(t, errors.Join(open(t, p.later(dir, false)).close(), os.RemoveAll(r.stateDir()), os.Rename(away, r.stateDir())))
+			if hasJournal {
+				p.start(t, dir).wantRead(3, "3")
+			} else if a, err := Open(t.Context(), p.config(dir)); err == nil {
+				t.Error("it starts without the files' journal")
+				check(t, a.Close())
+			}
+			if !exists(filepath.Join(r.stateDir(), "only")) {
+				t.Error("the files are gone")
+			}
+		})
+	}
+}
+
+func TestANewGenesisKeepsTheFilesThatItReplaces(t *testing.T) {
+	t.Parallel()
+	p, dir := savingEvery(1), shortDir(t)
+	later := open(t, p.later(dir, false))
+	check(t, errors.Join(later.close(), os.WriteFile(filepath.Join(later.stateDir(), "only"), nil, 0o600)))
+	if r := p.start(t, dir); !exists(r.stateDir() + ".unused.1/only") {
+		t.Error("the files are gone")
+	}
 }

@@ -57,6 +57,9 @@ func (r *Replica) hasOtherRules(s *session, height format.Height) bool {
 	if from == 0 {
 		return s.ctx.Err() != nil // The next session asks again.
 	}
+	if from > r.haltHeight { // Its operator runs the earlier program already. That may have inherited a wrong block.
+		return false
+	}
 	info, err := r.process.Info(s.ctx)
 	if err == nil {
 		r.log.Warn("the validators' programs have other rules since an upgrade, and this one does not say so: see 'Upgrading' in docs/run/operations.md", "rules_from", from)
