@@ -13,6 +13,7 @@ import (
 var (
 	errNeedsSnapshot = errors.New("the application has lost its state, and waits for a snapshot")
 	errForgotten     = errors.New("the journal does not reach back that far")
+	errNoGenesis     = errors.New("the upgraded program cannot run the genesis")
 	errRunsOtherwise = errors.New("if the program has been upgraded, start the earlier one again, and have it save")
 )
 
@@ -39,6 +40,9 @@ func (a *Adapter) refill(last int64) error {
 func (a *Adapter) maySkip() bool {
 	return a.settings.Snapshots && !a.config.Strict && !a.config.Archive
 }
+
+// isLaterRelease reports whether the program may lack the rules of the first blocks.
+func (c Config) isLaterRelease() bool { return c.Rules > 0 || c.RulesFrom > 0 }
 
 // awaitSnapshot stops an application that cannot get to the settled block. The adapter then serves nothing but an import.
 func (a *Adapter) awaitSnapshot(why error) error {

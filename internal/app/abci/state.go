@@ -129,7 +129,7 @@ func (a *Adapter) resume() error {
 		a.process.stop()
 		number, start, err = a.comeBack(settled.number)
 	}
-	lost := errors.Is(err, errForgotten) || (a.config.Rules > 0 || a.config.RulesFrom > 0) && errors.Is(err, errRunsOtherwise)
+	lost := errors.Is(err, errForgotten) || a.config.isLaterRelease() && errors.Is(err, errRunsOtherwise)
 	if lost && a.maySkip() {
 		return errors.Join(a.awaitSnapshot(err), a.begin(spans, settled.root(), settled.number, saved))
 	}
@@ -356,6 +356,9 @@ func (a *Adapter) startAtGenesis() error {
 	if hasFiles(a.stateDir()) || len(a.copies) > 0 {
 		return a.unusable(fmt.Errorf("%s has a state, and the journal that says which heights it belongs to is lost or damaged", a.config.Dir))
 	}
+	if why := a.config.genesisRefusal; why != nil { // The journal stays empty, so the next start tries again.
+		return errors.Join(a.awaitSnapshot(why), a.begin(spans{{}}, format.Hash{}, 0, 0))
+	}
 	return a.makeGenesis()
 }
 
@@ -371,7 +374,9 @@ func (a *Adapter) hasLaterGenesis() bool {
 func (a *Adapter) makeGenesis() error {
 	var first *block
 	if err := a.buildAnew(0, func() (err error) {
-		first, err = a.initChain()
+		if first, err = a.initChain(); err != nil && a.config.isLaterRelease() && a.maySkip() && !hasFiles(a.previousDir()) {
+			err = fmt.Errorf("%w: %w", errNoGenesis, err)
+		}
 		return err
 	}); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package abci
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/cometbft/cometbft/abci/types"
 
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/knownbug"
 )
 
@@ -41,6 +44,15 @@ func (p program) later(dir string, refuses bool) Config {
 	return config
 }
 
+// runUpgraded settles a height under the rules of the later release.
+func (r rig) runUpgraded(height format.Height) {
+	request := segment(r.info().Version, height, "a=b")
+	request.Rules = 1
+	response, err := r.Execute(r.t.Context(), request)
+	check(r.t, err)
+	r.commit(response.Version, height)
+}
+
 func TestAnEarlierProgramTakesOverNoGenesisThatALaterOneHasRun(t *testing.T) {
 	t.Parallel()
 	p, dir := snapshotting(1), shortDir(t)
@@ -70,11 +82,7 @@ func TestFilesFromBeforeAnUpgradeGiveWayToASnapshotAfterLaterBlocks(t *testing.T
 	config := p.faultyOn("height=").config(dir)
 	config.Rules = 1
 	r = open(t, config)
-	request := segment(r.info().Version, 3, "a=b")
-	request.Rules = 1
-	response, err := r.Execute(t.Context(), request)
-	check(t, err)
-	r.commit(response.Version, 3)
+	r.runUpgraded(3)
 	check(t, errors.Join(r.close(), os.RemoveAll(r.stateDir()), os.Rename(backup, r.stateDir())))
 	if !open(t, config).info().NeedsSnapshot {
 		t.Error("it does not ask for a snapshot")
@@ -83,8 +91,38 @@ func TestFilesFromBeforeAnUpgradeGiveWayToASnapshotAfterLaterBlocks(t *testing.T
 
 func TestAReleaseThatRefusesTheFirstGenesisStartsOnANewDisk(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "an upgraded ABCI application must run the first genesis before it can import")
-	wantStart(t, snapshotting(1).later(shortDir(t), true), bug.Errorf)
+	p := snapshotting(1)
+	source, config := open(t, p.later(shortDir(t), false)), p.later(shortDir(t), true)
+	for height := format.Height(1); height <= 5; height++ {
+		source.runUpgraded(height)
+	}
+	check(t, open(t, config).close())
+	r := open(t, config)
+	if _, err := r.Execute(t.Context(), segment(r.info().Version, 1)); err == nil || !r.info().NeedsSnapshot {
+		t.Errorf("without a state it runs a segment with %v, and says %+v", err, r.info())
+	}
+	if _, err := r.Export(t.Context(), 0, 0, 0); !errors.Is(err, protocol.ErrHeightNotKept) {
+		t.Errorf("without a state it exports with %v", err)
+	}
+	if _, err := r.Query(t.Context(), protocol.QueryRequest{Key: []byte("height")}); err == nil {
+		t.Error("without a state it answers")
+	}
+	check(t, errors.Join(r.importFrom(source, bytes.Clone), r.close()))
+	r = open(t, config)
+	r.runUpgraded(6)
+	if source.runUpgraded(6); r.info().NeedsSnapshot || r.info().Root != source.info().Root {
+		t.Errorf("after an import it says %+v, and its peer %+v", r.info(), source.info())
+	}
+}
+
+// The journal stays empty, so the earlier program can still begin there.
+func TestARefusedGenesisIsTriedAgainAtTheNextStart(t *testing.T) {
+	t.Parallel()
+	p, dir := snapshotting(1), shortDir(t)
+	check(t, open(t, p.later(dir, true)).close())
+	if got := p.start(t, dir).info(); got.NeedsSnapshot || got.Root != p.start(t, shortDir(t)).info().Root {
+		t.Errorf("the earlier program says %+v", got)
+	}
 }
 
 // A later release has begun at the genesis while the files were away. They are put back for the earlier program.
@@ -95,6 +133,7 @@ func TestAnEarlierProgramDeletesNoFilesThatWerePutBack(t *testing.T) {
 			p, dir, away := savingEvery(1), shortDir(t), filepath.Join(shortDir(t), "state")
 			r := p.start(t, dir)
 			r.advance(3)
+			want := r.info().Root
 			check(t, errors.Join(r.close(), os.WriteFile(filepath.Join(r.stateDir(), "only"), nil, 0o600), os.Rename(r.stateDir(), away)))
 			check(t, r.config.changeJournal(otherJournal{}))
 			if !hasJournal {
@@ -102,7 +141,9 @@ func TestAnEarlierProgramDeletesNoFilesThatWerePutBack(t *testing.T) {
 			}
 			check(t, errors.Join(open(t, p.later(dir, false)).close(), os.RemoveAll(r.stateDir()), os.Rename(away, r.stateDir())))
 			if hasJournal {
-				p.start(t, dir).wantRead(3, "3")
+				if got := p.start(t, dir).info(); got.Height != 3 || got.Root != want {
+					t.Errorf("it comes back as %+v", got)
+				}
 			} else if a, err := Open(t.Context(), p.config(dir)); err == nil {
 				t.Error("it starts without the files' journal")
 				check(t, a.Close())
@@ -121,5 +162,22 @@ func TestANewGenesisKeepsTheFilesThatItReplaces(t *testing.T) {
 	check(t, errors.Join(later.close(), os.WriteFile(filepath.Join(later.stateDir(), "only"), nil, 0o600)))
 	if r := p.start(t, dir); !exists(r.stateDir() + ".unused.1/only") {
 		t.Error("the files are gone")
+	}
+}
+
+// Nothing told the later release that it is one, so it has run a block that has not settled.
+func TestAnEarlierProgramRunsAgainWhatALaterOneWithoutRulesFromHasRun(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "an earlier ABCI program inherits the wrong block of a later one that lacked rules_from")
+	p, dir := snapshotting(1), shortDir(t)
+	sound := p.start(t, shortDir(t))
+	check(t, p.start(t, dir).close())
+	config := p.later(dir, false)
+	config.Rules = 0
+	later := open(t, config)
+	later.execute(later.info().Version, 1, "a=b")
+	check(t, later.close())
+	if r := p.start(t, dir); r.execute(r.info().Version, 1, "a=b").Root != sound.execute(sound.info().Version, 1, "a=b").Root {
+		bug.Errorf("it answers with the later release's root")
 	}
 }
