@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -95,26 +96,34 @@ func TestOneValidatorCannotExcuseAnothersDissent(t *testing.T) {
 	})
 }
 
-// The operator has set the halt height as told, so no earlier program is left to name. Only evidence helps then.
-func TestACopyThatDiffersOnItsWayToTheUpgradesHaltDissents(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, vaultGenesis(4))
-		c.submit([]format.Leg{leg("a", "take", 0, 0)})
-		earlier, halt, emptied := c.decide(0), c.decide(0), c.nodes[3]
-		for _, n := range c.nodes {
-			n.stop()
-		}
-		for _, n := range c.nodes[:3] {
-			n.process("a").rulesFrom.Store(uint64(halt.Height + 1))
-			n.process("a").keepsBundles.Store(true)
-			n.start()
-		}
-		emptied.restart("a", wrongVault(500))
-		emptied.halt = halt.Height
-		emptied.start()
-		time.Sleep(30 * time.Second)
-		if alarm := emptied.Status().Applications[partOf("a")].Alarm; alarm == nil || alarm.Height != earlier.Height {
-			t.Errorf("its alarm is %+v", alarm)
-		}
-	})
+// The operator has set the halt height as told, so no earlier program is left to name.
+func TestACopyThatDiffersOnItsWayToTheUpgradesHaltRunsThatAnewOrDissents(t *testing.T) {
+	for _, c := range []struct{ singlesOnly, inherited bool }{{false, false}, {true, false}, {true, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			g := vaultGenesis(4)
+			g.Applications[partOf("a")].SinglesOnly = c.singlesOnly
+			net := newCluster(t, g)
+			net.submit(touching("a"))
+			net.decide(0)
+			net.decide(0)
+			halt, emptied := net.decide(0).Height, net.nodes[3]
+			for _, n := range net.nodes {
+				n.stop()
+			}
+			for _, n := range net.nodes[:3] {
+				n.process("a").rulesFrom.Store(uint64(halt + 1))
+				n.process("a").keepsBundles.Store(true)
+				n.start()
+			}
+			emptied.restart("a", vault)
+			emptied.process("a").tamper.Store(new(func(r *protocol.Result) { r.Code = "other" }))
+			emptied.process("a").inherited.Store(c.inherited)
+			emptied.halt = halt
+			emptied.start()
+			time.Sleep(30 * time.Second)
+			if status := emptied.Status().Applications[partOf("a")]; (status.Alarm == nil) != c.inherited || c.inherited && status.Height != halt {
+				t.Errorf("%+v: its status is %+v", c, status)
+			}
+		})
+	}
 }

@@ -12,7 +12,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
-	"tidewater.example/megablock/internal/base/knownbug"
 )
 
 // A laterRelease has another store, and so gives every block another hash. It may also refuse the first genesis.
@@ -162,22 +161,5 @@ func TestANewGenesisKeepsTheFilesThatItReplaces(t *testing.T) {
 	check(t, errors.Join(later.close(), os.WriteFile(filepath.Join(later.stateDir(), "only"), nil, 0o600)))
 	if r := p.start(t, dir); !exists(r.stateDir() + ".unused.1/only") {
 		t.Error("the files are gone")
-	}
-}
-
-// Nothing told the later release that it is one, so it has run a block that has not settled.
-func TestAnEarlierProgramRunsAgainWhatALaterOneWithoutRulesFromHasRun(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, "an earlier ABCI program inherits the wrong block of a later one that lacked rules_from")
-	p, dir := snapshotting(1), shortDir(t)
-	sound := p.start(t, shortDir(t))
-	check(t, p.start(t, dir).close())
-	config := p.later(dir, false)
-	config.Rules = 0
-	later := open(t, config)
-	later.execute(later.info().Version, 1, "a=b")
-	check(t, later.close())
-	if r := p.start(t, dir); r.execute(r.info().Version, 1, "a=b").Root != sound.execute(sound.info().Version, 1, "a=b").Root {
-		bug.Errorf("it answers with the later release's root")
 	}
 }

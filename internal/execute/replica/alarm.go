@@ -192,10 +192,11 @@ func (r *Replica) publish(ctx context.Context, message string, e evidence, copie
 	if err != nil {
 		r.log.Error("evidence not saved", "error", err)
 	}
+	advice := ""
 	if r.SinglesOnly {
-		message += "; before a restart, run 'megablock replay' on the evidence, since it cannot undo the work by itself"
+		advice = "; before a restart, run 'megablock replay' on the evidence, since it cannot undo the work by itself"
 	}
-	r.log.Error(message, "height", height, "transaction", e.Transaction, "evidence", path)
+	r.log.Error(message+advice, "height", height, "transaction", e.Transaction, "evidence", path)
 
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -57,8 +57,8 @@ func (r *Replica) hasOtherRules(s *session, height format.Height) bool {
 	if from == 0 {
 		return s.ctx.Err() != nil // The next session asks again.
 	}
-	if from > r.haltHeight { // Its operator runs the earlier program already. That may have inherited a wrong block.
-		return false
+	if from > r.haltHeight { // Its operator runs the earlier program already.
+		return r.runAnew(s, height)
 	}
 	info, err := r.process.Info(s.ctx)
 	if err == nil {
@@ -66,6 +66,23 @@ func (r *Replica) hasOtherRules(s *session, height format.Height) bool {
 		r.told = amended{Application: r.process, version: info.Version, rulesFrom: from}
 	}
 	return true
+}
+
+// runAnew has an application that cannot undo work take back what a later program may have run at a height, as
+// 'megablock replay' would. It reports whether the next session is to compare again, which it does once.
+func (r *Replica) runAnew(s *session, height format.Height) bool {
+	tasks, _, err := r.node.Decided(height, r.Part)
+	if !r.SinglesOnly || r.ranAnew || err != nil || len(tasks) == 0 {
+		return false
+	}
+	r.ranAnew = true
+	r.log.Warn("a later program may have run this height, so it is run again", "height", height)
+	request := tasks[0].request(s.head.version)
+	request.Trace = true
+	if _, err = r.process.Execute(s.ctx, request); err != nil {
+		r.log.Warn("the height cannot be run again", "error", err)
+	}
+	return err == nil || s.ctx.Err() != nil
 }
 
 // inquire returns the first height of the validators' rules if that is credibly above height, and otherwise zero.

@@ -12,4 +12,8 @@ A follower takes any validator's word, since it may reach only one, and has no v
 **Cost.** One more call between nodes. A true dissent over an old height waits for the answers: up to 10 s once a quorum is connected, and until then. The copy stays behind meanwhile.
 If too few validators' applications answer in those 10 s, or too few have the setting, the node dissents as before. `TestANodeThatLacksRulesFromWaitsForPeersWhoseApplicationsStartLate` is expected to fail. To wait without end would hide a true dissent beside validators of an earlier release, which never answer.
 
-**Tests.** `TestANodeThatLacksRulesFromDoesNotDissentOnEarlierHeights`, `TestOneValidatorCannotExcuseAnothersDissent`, and the last follower of `TestABuiltInApplicationSkipsTheHeightsBeforeItsRules`.
+**A bug in the fix (caliper-2).** A model-run test of it at b5474325 had the later ABCI program commit a wrong block on an archive before it was excused. The earlier program inherited that block, differed, and was excused too.
+So `status` asked for the earlier program for good, with no evidence to replay. Now no copy is excused whose `halt_height` lies below the validators' rules.
+One that cannot undo work first runs the height anew, once, as `megablock replay` would. If it still differs, it dissents. That rebuilds its state, which on an archive may leave a `past.N`.
+
+**Tests.** `TestACopyThatDiffersOnItsWayToTheUpgradesHaltRunsThatAnewOrDissents`, `TestANodeThatLacksRulesFromDoesNotDissentOnEarlierHeights`, `TestOneValidatorCannotExcuseAnothersDissent`, and the last follower of `TestABuiltInApplicationSkipsTheHeightsBeforeItsRules`.
