@@ -2,6 +2,7 @@ package execute_test
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -123,6 +124,48 @@ func TestACopyThatDiffersOnItsWayToTheUpgradesHaltRunsThatAnewOrDissents(t *test
 			time.Sleep(30 * time.Second)
 			if status := emptied.Status().Applications[partOf("a")]; (status.Alarm == nil) != c.inherited || c.inherited && status.Height != halt {
 				t.Errorf("%+v: its status is %+v", c, status)
+			}
+		})
+	}
+}
+
+func TestAFollowerThatIsNearTheTipAsksForRulesFromToo(t *testing.T) {
+	differNearTheTip(t, true, t.Errorf)
+}
+
+func TestAValidatorThatIsNearTheTipAsksForRulesFromToo(t *testing.T) {
+	differNearTheTip(t, false, knownbug.Expect(t, "a validator that lacks rules_from dissents falsely if it is only a few heights behind").Errorf)
+}
+
+// The node gets the heights so soon after the upgrade that it never counts as behind.
+func differNearTheTip(t *testing.T, follower bool, fail func(string, ...any)) {
+	for from, dissents := range map[uint64]bool{0: true, 100: false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, vaultGenesis(4))
+			odd := c.nodes[3]
+			for _, n := range c.nodes[:3] {
+				for topic := range n.services.Range {
+					if topic.(mesh.Topic).ID == 0x34 {
+						n.services.Store(topic, func(context.Context, mesh.Peer, []byte) ([]byte, error) {
+							return binary.BigEndian.AppendUint64(nil, from), nil
+						})
+					}
+				}
+			}
+			odd.stop()
+			odd.restart("a", wrongVault(500))
+			odd.follower = follower
+			odd.start()
+			time.Sleep(5 * time.Second)
+			c.submit([]format.Leg{leg("a", "take", 0, 0)})
+			c.commit(c.propose(0))
+			c.commit(c.propose(0))
+			time.Sleep(5 * time.Second)
+			switch got := odd.Status().Applications[partOf("a")].Dissenting; {
+			case dissents && !got:
+				t.Error("it does not dissent, although the validators name no upgrade")
+			case got && !dissents:
+				fail("it dissents, although the validators name height %d", from)
 			}
 		})
 	}

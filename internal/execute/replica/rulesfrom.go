@@ -49,8 +49,8 @@ func (r *Replica) informed() protocol.Application {
 // hasOtherRules reports whether a height on which the copy differs is excused, since it was run before an upgrade.
 // The session must then end, and the next takes the program for one that lacks the rules.
 func (r *Replica) hasOtherRules(s *session, height format.Height) bool {
-	// A validator that differs on a current height must stop voting at once.
-	if r.askRulesFrom == nil || r.dissenting() != 0 || height > max(s.foundAt, r.node.Missed()) {
+	// A validator that differs on a current height must stop voting at once. A follower has time to ask.
+	if r.askRulesFrom == nil || r.dissenting() != 0 || r.peers != nil && height > max(s.foundAt, r.node.Missed()) {
 		return false
 	}
 	from := r.inquire(s.ctx, height)
