@@ -18,3 +18,4 @@ forget such a version after 30 s, and the kit does, at its next Execute or Commi
 since it descends from the committed one. The application's next committed work ends it. `TestAStepThatIsDroppedWhileItsReplyTravelsLeavesNoVersionBehind` shows both, and is expected to fail.
 No fix was built. Such versions cannot expire, because a backlog or a halted height needs its own for any length of time. Never cancelling a step would let hung legs pile up. What remains is to have the node
 choose the versions' names, which changes the protocol for every application.
+Or it could commit an empty step after each lost reply, from which the lost version would not descend. That must drop every step of the backlog too, and was not built either.

@@ -30,6 +30,7 @@ by a minute if it lies at once, and by up to eight if it waits for the last mome
 
 **Where the two minutes remain.** An interrupted import keeps them, since a move would throw its chunks away on one peer's word. So does one whose request some peer is holding, since that looks the same as a chunk on a thin link,
 and one that has used its four moves. These three are a known issue, and `TestNoImportWaitsTwoMinutesForAHeightThatWasPassed` is expected to fail for each.
+To shorten any of them gives up one of the guards above. A cure would ask for a newer height's first chunk beside the old one, and take whichever comes. An application keeps the chunks of one import only, so that was not built.
 An import of unchecked chunks is as it was: it needs over a third of the power to serve it anyway.
 
 **Tried in vain.** A grace as long as all the abandoned waits together bounds a liar more tightly. But a running copy that replayed for over a minute then used it all up in one move, passed the next height too, and the import
