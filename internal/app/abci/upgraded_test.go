@@ -95,7 +95,9 @@ func TestAReleaseThatRefusesTheFirstGenesisStartsOnANewDisk(t *testing.T) {
 	for height := format.Height(1); height <= 5; height++ {
 		source.runUpgraded(height)
 	}
-	check(t, open(t, config).close())
+	waiting := open(t, config)
+	check(t, waiting.close())
+	check(t, waiting.CheckSaved(t.Context(), func(context.Context, string) error { return errors.New("a halt has started it") }))
 	r := open(t, config)
 	if _, err := r.Execute(t.Context(), segment(r.info().Version, 1)); err == nil || !r.info().NeedsSnapshot {
 		t.Errorf("without a state it runs a segment with %v, and says %+v", err, r.info())
