@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -50,17 +51,18 @@ func (d *disk) extendLog(w *tableWriter, to state, steps []wayBack, obsolete [][
 	return err
 }
 
-// Beyond its own bytes, a log may take all of its disk but for one part in spareShare, or spareBytes if that is less.
-// That is well above where a node stops holding history for others, or admitting. Of less, it may take one part in roomShare.
+// Beyond its own bytes, a log may take all of its disk but for one part in spareShare, or spareBytes if that is more.
+// A node stops admitting below 3 GiB, and stops fetching history for others below a quarter of that history's size,
+// which a fifth of the disk exceeds. Of less, a log may take one part in roomShare.
 const (
-	spareShare, spareBytes = 5, 16 << 30
+	spareShare, spareBytes = 5, 4 << 30
 	roomShare              = 8
 )
 
 func (d *disk) currentReach() Reach {
 	reach := d.reach
 	if usage, err := d.pages.fs.GetDiskUsage(d.scratch); err == nil {
-		room := int64(usage.AvailBytes) - int64(min(usage.TotalBytes/spareShare, spareBytes))
+		room := int64(usage.AvailBytes) - max(int64(usage.TotalBytes/spareShare), cmp.Or(reach.spare, spareBytes))
 		for _, s := range d.log.segments {
 			room += s.bytes
 		}

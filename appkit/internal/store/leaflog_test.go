@@ -113,7 +113,7 @@ func TestTheLogKeepsItsReachAndNoMore(t *testing.T) {
 	for name, c := range map[string]struct {
 		reach Reach
 		want  format.Height
-	}{"heights": {Reach{20, 1 << 30}, 20}, "bytes": {Reach{20, 105_000}, 10}, "no less than memory": {Reach{20, 1}, 3}} {
+	}{"heights": {Reach{Heights: 20, Bytes: 1 << 30}, 20}, "bytes": {Reach{Heights: 20, Bytes: 105_000}, 10}, "no less than memory": {Reach{Heights: 20, Bytes: 1}, 3}} {
 		t.Run(name, func(t *testing.T) {
 			options := optionsFor(vfs.NewMem(), nil)
 			options.Reach = c.reach
@@ -177,7 +177,7 @@ const diskReach = 20
 func reachOn(t *testing.T, free, total uint64) format.Height {
 	const heightBytes, last = 10_000, 100
 	options := optionsFor(roomyDisk{vfs.NewMem(), free * diskReach * heightBytes, total * diskReach * heightBytes}, nil)
-	options.Reach = Reach{Heights: diskReach, Bytes: 1}
+	options.Reach = Reach{Heights: diskReach, Bytes: 1, spare: 1}
 	s := open(t, options)
 	for height := range last {
 		commit(t, s, model{"a": fmt.Sprintf("%*d", heightBytes, height)})
@@ -199,6 +199,18 @@ func TestTheLogGivesWayBeforeTheDiskIsFull(t *testing.T) {
 	t.Parallel()
 	if reach := reachOn(t, 1, 100); reach >= diskReach {
 		t.Errorf("it reaches %d heights back", reach)
+	}
+}
+
+// A node ends below 1 GiB, admits nothing below 3, and fetches nothing for others below a quarter of its history.
+func TestTheLogLeavesTheRoomThatItsNodeNeedsOnADiskOfAnySize(t *testing.T) {
+	t.Parallel()
+	for total, needed := range map[uint64]uint64{4 << 30: 3 << 30, 10 << 30: 3 << 30, 1000 << 30: 200 << 30} {
+		options := optionsFor(roomyDisk{vfs.NewMem(), needed, total}, nil)
+		options.Reach = Reach{Heights: diskReach, Bytes: 1}
+		if most := open(t, options).saver.disk.currentReach().Bytes; most > int64(needed/roomShare) {
+			t.Errorf("on a disk of %d GiB, it may take %d MiB of the last %d GiB", total>>30, most>>20, needed>>30)
+		}
 	}
 }
 
