@@ -106,7 +106,7 @@ func (c *conn) readRequest(ctx context.Context, h header) error {
 	m := c.link.peer.mesh
 	service := m.services[h.topic].Load()
 	if service == nil || !c.offers(service.topic) {
-		return c.refuse(h, "the topic is not served to this peer")
+		return c.refuse(h, string(ErrNotServed))
 	}
 	select {
 	case c.link.answering <- struct{}{}:

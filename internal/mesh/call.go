@@ -43,6 +43,9 @@ var (
 // It is as trustworthy as that peer.
 type RemoteError string
 
+// ErrNotServed is the answer of a peer that has no such topic, or none for the caller. Every release has these words.
+const ErrNotServed RemoteError = "the topic is not served to this peer"
+
 func (e RemoteError) Error() string { return fmt.Sprintf("the peer answered %q", string(e)) }
 
 // A call is a request of ours that waits for its reply.

@@ -188,9 +188,13 @@ func (r *Relay) verdictOf(p *pass.Pass, inquiry, answer []byte) verdict {
 // pursue returns the answer to an inquiry into another's pass.
 func (r *Relay) pursue(ctx context.Context, p *pass.Pass, inquiry []byte, timeout time.Duration) ([]byte, error) {
 	answer, err := r.forward(ctx, p, inquiry, timeout)
-	l := r.rolls.get(p.Sponsor)
-	if err == nil || r.sources != nil || l == nil && !r.audience.ServesAnyone() {
+	if err == nil || r.sources != nil {
 		return answer, err
+	}
+	// A sponsor whose release knows no inquiries ends no pass before its time.
+	l := r.rolls.get(p.Sponsor)
+	if l == nil && !r.audience.ServesAnyone() && !errors.Is(err, mesh.ErrNotServed) {
+		return nil, err
 	}
 	key := r.config.Key()
 	self := format.AddressOf(key)

@@ -128,10 +128,33 @@ func (n *clubNode) Serve(topic mesh.Topic, answer func(context.Context, mesh.Pee
 }
 
 func (n *clubNode) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, request []byte) ([]byte, error) {
-	if other := n.node(to); other != nil {
+	if other := n.node(to); other != nil && other.answers[topic.ID] == nil {
+		return nil, mesh.RemoteError("the topic is not served to this peer")
+	} else if other != nil {
 		return other.answers[topic.ID](ctx, n.self, request)
 	}
 	return nil, mesh.ErrDown
+}
+
+// That release answers no inquiry and signs no roll. To be busy or away is another matter.
+func TestAPassHoldsWhileItsGiverRunsAReleaseThatKnowsNoRemovals(t *testing.T) {
+	inClub(t, func(c *club) {
+		bank := c.pass("bank")
+		c.stop(giver)
+		c.want(bank, errUnheard, 0, 1, 2)
+		c.put(giver, &clubNode{answers: map[uint8]func(context.Context, mesh.Peer, []byte) ([]byte, error){
+			topicInquiry.ID: func(context.Context, mesh.Peer, []byte) ([]byte, error) {
+				return nil, mesh.RemoteError("too many calls")
+			},
+		}})
+		c.want(bank, errUnheard, 0, 1, 2)
+		c.put(giver, new(clubNode))
+		c.want(bank, nil, 0, 1, 2)
+		c.list("shop")
+		c.start(giver)
+		time.Sleep(2 * inquireEvery)
+		c.want(bank, errRemoved, 0, 1, 2)
+	})
 }
 
 // Validator 0 has an older roll than the rest, and in the end none is left of those that heard the giver.

@@ -35,6 +35,9 @@ Rolls are in memory: if all other validators are down at once while the giver is
 
 **Tests.** `TestANodeThatNeverHeardOfARemovalFeedsNoRemovedMember`, which was marked as failing, `TestARemovalHoldsWhileTheGiverOfThePassIsAway`, `TestARollSaysNothingOfWhatCameAfterIt` and `TestOnlyValidatorsSpeakOfMembers`.
 
+**A bug that this fix brought.** A giver that still runs 5083a1bd answers no inquiry and signs no roll, so upgraded nodes seated none of its passes, and a member's third follower was not fed. A model-run test of the upgrade found it (gauge-1).
+That release ends no pass early. So a validator without a roll now lets the pass hold if the giver itself says that it has no such topic: `TestAPassHoldsWhileItsGiverRunsAReleaseThatKnowsNoRemovals`.
+
 ## What no program can mend
 
 Take a validator that is cut off from all others. In one run it then removes a member, and in another it does not. Every other node gets the same messages in both, and so feeds that member's follower in both or in neither.
