@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -22,7 +21,7 @@ const (
 	// A call that has been ended has farewellWait for each write of its error.
 	farewellWait = 250 * time.Millisecond
 	// An interrupted write resets its stream. A client that reads nothing from its
-	// socket holds up even that, so after resetWait its connection is closed.
+	// socket holds up even that, so its connection is closed if it is full after resetWait.
 	resetWait = time.Second
 	// A write of up to smallWriteBytes is covered by the call's place.
 	smallWriteBytes = 4 << 10
@@ -341,16 +340,16 @@ func (c *call) send(patience time.Duration, write func() error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	closing := make(chan *time.Timer, 1)
+	closing := make(chan chan struct{}, 1)
 	stop := context.AfterFunc(ctx, func() {
-		timer := time.AfterFunc(cmp.Or(c.connection.resetWait, resetWait), c.connection.close)
+		reset := make(chan struct{})
+		go c.connection.awaitReset(reset)
 		_ = http.NewResponseController(c.ResponseWriter).SetWriteDeadline(time.Now()) // fails only if a decorator hides the connection
-		closing <- timer
+		closing <- reset
 	})
 	c.broken = write()
 	if !stop() {
-		timer := <-closing // the response writer must not outlive the handler
-		timer.Stop()
+		close(<-closing) // the response writer must not outlive the handler
 		c.broken = context.Cause(ctx)
 	}
 }

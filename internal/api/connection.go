@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/megablock/internal/api/door"
 	"tidewater.example/megablock/internal/base/fair"
 )
 
@@ -45,6 +46,23 @@ func (c *connection) count(change int32) {
 func (c *connection) close() {
 	if c.socket != nil {
 		c.socket.Close()
+	}
+}
+
+// awaitReset closes the connection if its client holds up the reset of a stream. While the socket
+// has room the delay is the node's own, and then it waits as long as it would for any write.
+func (c *connection) awaitReset(done <-chan struct{}) {
+	step := cmp.Or(c.resetWait, resetWait)
+	for waited := step; ; waited += step {
+		select {
+		case <-done:
+			return
+		case <-time.After(step):
+		}
+		if waited >= maxClientWait || !door.TakesWrites(c.socket) {
+			c.close()
+			return
+		}
 	}
 }
 

@@ -6,7 +6,7 @@
 |---|---|---|
 | checks-1 | With `-long`, the flood of every topic awaited a reply on a topic that it never sent. | It sends that too. CI still stages only three of the floods. |
 | checks-2 | Two guides fetched packages within their four minutes, by version ranges. | The guide names the lock file's versions, and CI fills the caches first and prefers them. |
-| checks-3, K119 | On a starved core the node took over a second to reset a stream, and dropped the test's connection. | The two tests of memory give the server a long wait for resets. Every call must still be answered, and the rule keeps its own test. That changes their timing, and does not mend the node: `TestAStarvedNodeKeepsTheConnectionOfAClientThatReads` is expected to fail. |
+| checks-3, K119 | On a starved core the node took over a second to reset a stream, and dropped the test's connection. | The two tests of memory give the server a long wait for resets. Every call must still be answered, and the rule keeps its own test. That changes their timing, and did not mend the node. [That came later](../api/starved-node-dropped-a-connection.md). |
 | | `TestHoldingsOfFullLanesCostACutLittle` measures a thread's time, which grows with the machine's load. | It collects garbage first, and CI runs it where the machine is quiet. Its one sample and its limit stay. |
 | checks-4 | Go's race detector can crash when timers of one fake clock are due at once on two threads. | The lanes' timers of zero last a nanosecond. Those of the survey in catch-up and of the client's session stay: a nanosecond in the first broke a test's exact time. |
 | checks-5 | `go test -short` takes ten minutes on two cores. | The README says so. |
