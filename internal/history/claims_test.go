@@ -1,12 +1,14 @@
 package history
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/history/heights"
 	"tidewater.example/megablock/internal/history/historytest"
 )
 
@@ -26,6 +28,35 @@ func TestAStoreThatAwaitsAnArchivePrunesOnlyWhatOneHas(t *testing.T) {
 	f.check(f.Claim(1, 21))
 	if f.check(f.Prune()); f.Base() != 20 || len(f.Laggards()) != 1 || f.Laggards()[0] != (Laggard{"archive", minHeights - 20}) {
 		t.Fatalf("history starts above %d, and waits for %v", f.Base(), f.Laggards())
+	}
+}
+
+func TestAPeerMayHavePrunedTheOldestHeightsUnlessAnArchiveLacksThem(t *testing.T) {
+	t.Parallel()
+	const last = 4 * minHeights
+	g := historytest.Genesis(4, 3, window)
+	chain, f := historytest.NewChain(g), open(t, g, vfs.NewMem(), Retention{})
+	f.followers = func() []string { return []string{"archive"} }
+	for chain.Height() < last {
+		f.add(chain.Next(nil))
+	}
+	pace := min(g.BlockInterval.Duration, time.Second)
+	for _, c := range []struct {
+		retention   Retention
+		lacks, base format.Height
+	}{
+		{Retention{}, last + 1, 0},
+		{Retention{Age: 2 * last * pace, Bytes: 1 << 40}, last + 1, 0},
+		{Retention{Age: 8 * pruneSteps * pace}, last + 1, last - 8*(pruneSteps-1) - 1},
+		{Retention{Age: 8 * pruneSteps * pace}, 11, 10},
+		{Retention{Bytes: pruneSteps}, last + 1, last - minHeights},
+		{Retention{Bytes: pruneSteps}, 1, 0},
+	} {
+		f.retention = c.retention
+		f.check(f.Claim(0, c.lacks))
+		if got, err := f.Lasting(); err != nil || !slices.Equal(got, heights.Above(c.base, last)) {
+			t.Errorf("%+v: %v are to last: %v", c, got, err)
+		}
 	}
 }
 

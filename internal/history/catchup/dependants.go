@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -137,6 +138,7 @@ func (s *Source) WatchDependants(ctx context.Context) error {
 //
 // One that is behind also wants the heights since its last, as a new disk does before it has jumped. One that has yet to
 // answer may want any. One that is out of reach, or refuses, holds nothing and wants what it last said.
+// One with power that is out of reach may have been emptied, so it also wants what this node would fetch to a new disk.
 func (s *Source) gatherStocks(ctx context.Context, own heights.Set, wanted map[mesh.Peer]heights.Set) map[mesh.Peer]stock {
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -150,6 +152,13 @@ func (s *Source) gatherStocks(ctx context.Context, own heights.Set, wanted map[m
 	validators := slices.DeleteFunc(s.peers.others(), func(peer mesh.Peer) bool { return int(peer) >= s.book.Slots() || s.backfill.writtenOff(peer) })
 	maps.DeleteFunc(wanted, func(peer mesh.Peer, _ heights.Set) bool { return !slices.Contains(validators, peer) })
 	settled := max(own.Top().Last, feed.LiveLag) - feed.LiveLag // The newest heights are on their way to all.
+	lasting := sync.OnceValue(func() heights.Set {
+		some, err := s.history.Lasting()
+		if err != nil { // Pruning meets that fault too.
+			some = own
+		}
+		return some.Within(heights.Above(0, settled))
+	})
 	stocks, answers := map[mesh.Peer]stock{}, make(chan answer, len(validators))
 	for _, peer := range validators {
 		stocks[peer] = stock{wanted: heights.Above(0, settled).Plus(wanted[peer])}
@@ -158,6 +167,7 @@ func (s *Source) gatherStocks(ctx context.Context, own heights.Set, wanted map[m
 			answers <- answer{peer, told, err}
 		})
 	}
+	var down, refusing []mesh.Peer
 	for left, grace := len(validators), time.After(stockPause); left > 0; {
 		select {
 		case a := <-answers:
@@ -166,17 +176,42 @@ func (s *Source) gatherStocks(ctx context.Context, own heights.Set, wanted map[m
 				stocks[a.from] = stock{a.held, a.wanted.Plus(heights.Above(a.held.Top().Last, settled))}
 			} else if ctx.Err() == nil {
 				stocks[a.from] = stock{wanted: wanted[a.from]}
+				if !errors.Is(a.err, mesh.ErrDown) {
+					refusing = append(refusing, a.from)
+				} else if s.book.Now().Sum(func(slot int) bool { return slot == int(a.from) }) > 0 {
+					down = append(down, a.from)
+				}
 			}
 		case <-grace:
 			grace = nil
 		}
 		if grace == nil {
-			if scarce, _ := needed(own, stocks, s.book.Now()); len(scarce) == 0 {
+			if scarce, _ := needed(own, presume(stocks, lasting, down, refusing, s.book.Now()), s.book.Now()); len(scarce) == 0 {
 				break // No other answer could change that.
 			}
 		}
 	}
-	return stocks
+	return presume(stocks, lasting, down, refusing, s.book.Now())
+}
+
+// presume returns stocks in which those who are down also want the scarce among the lasting heights. Those who refuse
+// to answer are taken to hold these, or else one dead validator would stop a rolling upgrade at its first node.
+func presume(stocks map[mesh.Peer]stock, lasting func() heights.Set, down, refusing []mesh.Peer, roster genesis.Roster) map[mesh.Peer]stock {
+	if len(down) == 0 {
+		return stocks
+	}
+	some, hoped, presumed := lasting(), maps.Clone(stocks), maps.Clone(stocks)
+	for _, peer := range refusing {
+		hoped[peer] = stock{held: some}
+	}
+	for _, peer := range down {
+		hoped[peer] = stock{wanted: some}
+	}
+	scarce, _ := needed(some, hoped, roster)
+	for _, peer := range down {
+		presumed[peer] = stock{wanted: stocks[peer].wanted.Plus(scarce)}
+	}
+	return presumed
 }
 
 func (s *Source) askStock(ctx context.Context, peer mesh.Peer) (stock, error) {

@@ -2,13 +2,13 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/base/wait"
@@ -65,7 +65,7 @@ func TestAValidatorSaysThatItsDiskIsNeededUntilAnotherHasFetchedFromIt(t *testin
 	}
 }
 
-// A stocked network has the other validators answer for their stocks, hang if they have none, and be down if theirs is nil.
+// A stocked network has the other validators answer for their stocks, hang if they have none, be down if theirs is nil, and refuse if it is an error.
 type stocked struct {
 	mesh.Network
 	stocks sync.Map
@@ -74,6 +74,8 @@ type stocked struct {
 func (n *stocked) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, _ []byte) ([]byte, error) {
 	if s, has := n.stocks.Load(to); has && s == nil {
 		return nil, mesh.ErrDown
+	} else if refusal, refuses := s.(error); refuses {
+		return nil, refusal
 	} else if has {
 		return s.(stock).encode(), nil
 	}
@@ -132,15 +134,25 @@ func TestACheckSeesWhatTheOthersNeedAtThatMoment(t *testing.T) {
 
 func TestASoleKeeperIsNeededWhileAnotherValidatorIsDown(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "a validator that is down, and may have been emptied, holds up no other's check")
 	synctest.Test(t, func(t *testing.T) {
 		s, network := watchingKeeper(t)
-		for _, peer := range s.peers.others() {
-			network.stocks.Store(peer, stock{held: heights.From(50)})
-		}
-		network.stocks.Store(s.peers.others()[0], nil)
-		if must.Do(s.TakeStock(t.Context())); s.Status().Needed == 0 {
-			bug.Errorf("it says that nobody needs its disk")
+		for _, c := range []struct {
+			name   string
+			told   any
+			needed bool
+		}{
+			{"have pruned", stock{held: heights.From(50)}, true},
+			{"have all", stock{held: heights.From(1)}, false},
+			{"are down too", nil, true},
+			{"run an earlier release", errors.New("no such topic"), false},
+		} {
+			for _, peer := range s.peers.others() {
+				network.stocks.Store(peer, c.told)
+			}
+			network.stocks.Store(s.peers.others()[0], nil)
+			if must.Do(s.TakeStock(t.Context())); s.Status().Needed > 0 != c.needed {
+				t.Errorf("the others %s, and %d heights are needed", c.name, s.Status().Needed)
+			}
 		}
 	})
 }

@@ -19,8 +19,17 @@ A validator that is over three heights behind counts as wanting the rest, and on
 
 It costs such a check up to 50 ms and a round trip, or 10 s if the verdict depends on a peer that hangs. Checks that name applications ask nobody.
 
-**What is left.** A validator that is down counts as wanting only what it last said, which a restart of the keeper forgets. If it counted as wanting all, a dead one would hold whichever node had pruned least.
-So the handbook still says to empty no disk while a peer is down. `TestASoleKeeperIsNeededWhileAnotherValidatorIsDown` is expected to fail. Plain `status` shows the last answers.
+**A third fix.** A validator that was down counted as wanting only what it had last said, so the sole keeper of some heights passed while the other might have been emptied.
+If it counted as wanting all, a dead one would hold whichever node had pruned least. So one with power that is out of reach now counts as wanting what this node would fetch to a new disk (`Store.Lasting`):
+what its retention covers, less one step of pruning, by which like stores may differ, and all that an archive claims. Where the others hold the same, as with equal settings, all go on passing.
+Peers that refuse the request are taken to hold those heights, or else one dead validator would stop a rolling upgrade at its first node.
+
+While a validator is down, this costs the plain check on a node that keeps more than the others, or whose peers in reach have no more than a third. It lasts until that validator is back, removed or written off.
+Each validator that has been checked then asks the others once a second.
+
+**What it cannot know.** Nobody can ask a dead validator for its retention. If that is longer than the keeper's, it would also have fetched the heights that the keeper's own retention is about to delete.
+Nor does the check say that a quorum would remain. So the handbook still says to empty no disk while a peer is down. Plain `status` shows the last answers.
 
 **Tests.** `TestOnlyALoadBalancersCheckPassesDuringABackfill`, `TestAHeightIsNeededWhileOneWantsItAndNoThirdHasIt` and `TestAValidatorSaysThatItsDiskIsNeededUntilAnotherHasFetchedFromIt`.
 For the second fix: `TestACheckSeesWhatTheOthersNeedAtThatMoment`, `TestAHealthCheckAsksTheOtherValidatorsBeforeItPasses` and `TestAWaitEndsOnlyOnceTheNodeHasAskedWhetherItIsNeeded`.
+For the third: `TestASoleKeeperIsNeededWhileAnotherValidatorIsDown` and `TestAPeerMayHavePrunedTheOldestHeightsUnlessAnArchiveLacksThem`.
