@@ -136,6 +136,22 @@ func (n *clubNode) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, req
 	return nil, mesh.ErrDown
 }
 
+func TestAPassHoldsAfterABlackoutFromWhichItsGiverStaysAway(t *testing.T) {
+	bug := knownbug.Expect(t, "validators that all restart at once seat no pass of a giver that stays down")
+	inClub(t, func(c *club) {
+		bank := c.pass("bank")
+		time.Sleep(inquireEvery)
+		c.stop(giver)
+		c.want(bank, nil, 0, 1, 2)
+		c.stop(0, 1, 2)
+		c.start(0, 1, 2)
+		time.Sleep(2 * inquireEvery)
+		if _, err := c.node(0).relay.admit(c.Context(), bank); err != nil {
+			bug.Errorf("%v", err)
+		}
+	})
+}
+
 // That release answers no inquiry and signs no roll. To be busy or away is another matter.
 func TestAPassHoldsWhileItsGiverRunsAReleaseThatKnowsNoRemovals(t *testing.T) {
 	inClub(t, func(c *club) {

@@ -38,6 +38,9 @@ Rolls are in memory: if all other validators are down at once while the giver is
 **A bug that this fix brought.** A giver that still runs 5083a1bd answers no inquiry and signs no roll, so upgraded nodes seated none of its passes, and a member's third follower was not fed. A model-run test of the upgrade found it (gauge-1).
 That release ends no pass early. So a validator without a roll now lets the pass hold if the giver itself says that it has no such topic: `TestAPassHoldsWhileItsGiverRunsAReleaseThatKnowsNoRemovals`.
 
+**Still open.** The same test showed the cost of rolls in memory on real processes (gauge-2): `TestAPassHoldsAfterABlackoutFromWhichItsGiverStaysAway` is expected to fail.
+To let a pass hold without a roll would feed removed members again. The cure is to save the rolls, and to trust a saved one only once the peers have been asked for a newer, since a disk may be old. That was not built.
+
 ## What no program can mend
 
 Take a validator that is cut off from all others. In one run it then removes a member, and in another it does not. Every other node gets the same messages in both, and so feeds that member's follower in both or in neither.
