@@ -43,6 +43,21 @@ func TestAStatementOutlastsTheTimeoutButNotADiagnosis(t *testing.T) {
 	})
 }
 
+func TestAStatementReadsItsIndexAfterTheTimeout(t *testing.T) {
+	d := newDeskOf(t, 1)
+	d.want(0, "", "index --once --timeout 10m")
+	s, err := openSession(d.home, dialFlags{})
+	succeed(t, err)
+	defer s.Close()
+	s.lasting = t.Context()
+	late, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	// Only the index can tell that it lacks the period.
+	future := statementFlags{since: day{moment: moment{time: new(time.Date(9000, 1, 1, 0, 0, 0, 0, time.UTC))}}, timeout: 10 * time.Minute}
+	_, err = (&cli{}).statement(late, s, "@alice", future)
+	wantError(t, err, "has not reached that period")
+}
+
 func TestAnAssetWithoutASchemaHasNoProvenUnit(t *testing.T) {
 	s, err := openSession(newDeskOf(t, 1).home, dialFlags{})
 	succeed(t, err)

@@ -8,4 +8,4 @@ A CSV of 1,600,000 movements ended in mid-line after 30 s.
 
 **Fix.** Each question has the timeout, and the SQL has none. It still reads the account's whole history twice.
 
-**Test.** `TestAStatementOutlastsTheTimeoutButNotADiagnosis`.
+**Tests.** `TestAStatementReadsItsIndexAfterTheTimeout` and `TestAStatementOutlastsTheTimeoutButNotADiagnosis`.
