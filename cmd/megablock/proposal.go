@@ -67,6 +67,9 @@ Signers can pass one file around, or each sign a copy. Once it has all its seals
 				return err
 			}
 			if names != nil {
+				if info, err := os.Stat(files[0]); err == nil && !info.Mode().IsRegular() {
+					return fmt.Errorf("%s is no regular file, and cannot keep a seal: save the transaction, and sign that file", files[0])
+				}
 				defer takeTurn(files[0])()
 			}
 			p, err := readProposals(s.genesis, files)

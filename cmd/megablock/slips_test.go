@@ -231,6 +231,22 @@ func TestAFileCannotLastBeyondTheYear9999(t *testing.T) {
 	d.want(0, `"not_after":"9999-12-31T23:00:00Z"`, prepare+"23h")
 }
 
+func TestNoSealIsWrittenIntoAPipe(t *testing.T) {
+	d, file := newDeskOf(t, 1), filepath.Join(t.TempDir(), "deal.json")
+	d.want(0, "lacks", pay+"--reference 1 --prepare "+file+" notes write a b")
+	piped := func() string {
+		reader, writer, err := os.Pipe()
+		succeed(t, err)
+		t.Cleanup(func() { reader.Close() })
+		must.Get(writer.Write(must.Get(os.ReadFile(file))))
+		succeed(t, writer.Close())
+		return fmt.Sprint("/dev/fd/", reader.Fd())
+	}
+	d.want(0, "lacks", "sign "+piped())
+	d.want(1, "cannot keep a seal", "sign --key alice "+piped())
+	d.want(0, "sealed by", "sign --key alice "+file)
+}
+
 func TestARetentionCannotBeMinutesByMistake(t *testing.T) {
 	wantError(t, quietly(t, config.Home(t.TempDir()), "init", "--retention", "6m"), "minutes or months")
 	succeed(t, quietly(t, config.Home(t.TempDir()), "init", "--retention", "6m0s"))
