@@ -24,12 +24,19 @@ type dialect interface {
 	create(t table) string
 	// check fails if the database cannot keep any text as it is.
 	check(ctx context.Context, db *sql.DB) error
+	// checkNames fails if the name of one of the index's tables leads to another.
+	checkNames(ctx context.Context, q querier) error
 	// passes reports whether an error may be that of an outage.
 	passes(err error) bool
 	// limit has the server end a transaction that stands still for so long, since it may never hear that the connection is lost.
 	limit(ctx context.Context, tx *sql.Tx, patience time.Duration) error
 	// insert adds rows within a transaction on conn.
 	insert(ctx context.Context, conn *sql.Conn, tx *sql.Tx, t table, rows [][]any) error
+}
+
+// A querier is a database or a transaction.
+type querier interface {
+	QueryRowContext(ctx context.Context, query string, args ...any) *sql.Row
 }
 
 // A Database is the index of one network.
@@ -89,7 +96,7 @@ func (d *Database) Progress(ctx context.Context) (p Progress, err error) {
 	case found != layout:
 		return p, fatal{fmt.Errorf("the index has layout %d, which a later release wrote: upgrade this program", found)}
 	}
-	return p, nil
+	return p, d.dialect.checkNames(ctx, d.db)
 }
 
 // AwaitProgress is [Database.Progress], but that it waits out an outage until ctx ends.
@@ -144,7 +151,7 @@ func (d *Database) write(ctx context.Context, b *batch) error {
 				return fmt.Errorf("write to %s: %w", tables[i].name, err)
 			}
 		}
-		return nil
+		return d.dialect.checkNames(ctx, tx) // last, since whatever has taken rows is now locked in place
 	})
 }
 

@@ -46,6 +46,24 @@ func (postgres) check(ctx context.Context, db *sql.DB) error {
 	return err
 }
 
+// checkNames looks for tables beside progress that the search path does not reach.
+func (postgres) checkNames(ctx context.Context, q querier) error {
+	const query = `
+		SELECT coalesce(string_agg(relname, ', '), '') FROM pg_class
+		WHERE relname = ANY (CAST($1 AS name[])) AND NOT pg_table_is_visible(oid)
+			AND relnamespace = (SELECT relnamespace FROM pg_class WHERE oid = to_regclass('progress'))`
+	var names []string
+	for _, t := range tables {
+		names = append(names, t.name)
+	}
+	var hidden string
+	err := q.QueryRowContext(ctx, query, "{"+strings.Join(names, ",")+"}").Scan(&hidden)
+	if err == nil && hidden != "" {
+		return fatal{fmt.Errorf("a table or view earlier on the search path hides the index's %s: rename it", hidden)}
+	}
+	return err
+}
+
 // passes takes these classes of the server's own errors for an outage: of the connection, of resources, and of a start or shutdown.
 func (postgres) passes(err error) bool {
 	said, ok := errors.AsType[*pgconn.PgError](err)

@@ -78,6 +78,24 @@ func TestPostgreSQLAsPeopleSetItUp(t *testing.T) {
 	})
 }
 
+func TestNoTableOfTheUsersPassesForOneOfTheIndex(t *testing.T) {
+	t.Parallel()
+	slowtest.SkipIfShort(t)
+	d := create(t, pgtest.Start(t).URL)
+	must.Get(d.db.Exec("CREATE SCHEMA test; CREATE TABLE test.legs AS SELECT * FROM public.legs"))
+	b := batchOf(1, settled("", issue(1)))
+	_, unread := d.Progress(t.Context())
+	for _, err := range []error{unread, d.write(t.Context(), b)} {
+		if err == nil || !strings.Contains(err.Error(), "hides the index's legs") {
+			t.Fatalf("got %v", err)
+		}
+	}
+	wantCell(t, d, "SELECT count(*) FROM test.legs", "0")
+	must.Get(d.db.Exec("ALTER TABLE test.legs RENAME TO extract"))
+	must.Do(d.write(t.Context(), b))
+	wantCell(t, d, "SELECT count(*) FROM public.legs", "1")
+}
+
 func TestAnIndexerGoesOnWithAStandbyThatLacksItsLastCommits(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	server := pgtest.Start(t)

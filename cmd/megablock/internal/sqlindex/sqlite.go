@@ -52,6 +52,8 @@ func (sqlite) tableNames() string { return "SELECT name FROM sqlite_schema" }
 
 func (sqlite) check(context.Context, *sql.DB) error { return nil }
 
+func (sqlite) checkNames(context.Context, querier) error { return nil }
+
 func (sqlite) passes(error) bool { return false }
 
 func (sqlite) create(t table) string {
