@@ -27,3 +27,13 @@ All 56 ran on that program, three at a time on three shared cores, with outside-
 The load of books at e1b296ec found no difference in 10,236 receipts, 14,498 movements, 514 pages and 20 statements.
 
 Five tests had never been seen to fail. With its fix taken out, each did: those of quay-1 (in Go), quay-2 (at its gateway), quay-5, quay-7 and quay-8 (at its first case). So did the new one of quay-3.
+
+## The books' tests without their fixes
+
+Nobody had recorded that these fail. So one line or condition of each fix was taken out at 84f8b24f, and its test was run once.
+
+- It failed for books-1 to 8, books-12 to 15, leads-3, 8 and 13, and outside-2, 3, 4 and 14.
+- That of leads-9 passed, since it covered only a helper. `TestAStatementReadsItsIndexAfterTheTimeout` is new, and fails.
+- The page's test, for books-11 and leads-10, had not ended after 150 s in either case, and so gave no verdict of its own.
+
+The load of books at 84f8b24f found no difference in 9,629 receipts, 12,955 movements, 443 pages and 20 statements.

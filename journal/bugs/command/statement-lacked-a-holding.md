@@ -10,3 +10,9 @@ The account had held it since before the index's `--first-height`.
 A list of them in the ledger would take new rules, and would lack what is held already.
 
 **Test.** `TestAStatementOfALateIndexSaysThatItMayLackAnAsset`.
+
+## What remains
+
+A model-run test (folio-3) deleted from a full index every movement of an account's bond. Its statement left the bond out, and was reconciled.
+The assets of other applications are known only from the index. To find them otherwise takes the account's whole history from an archive, or an index that is built again. Neither was tried.
+`TestAnIndexThatHasLostAllOfAnAssetsMovementsIsNotReconciled` shows it.

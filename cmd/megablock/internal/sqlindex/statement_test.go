@@ -12,6 +12,7 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -94,6 +95,14 @@ func TestAStatementOfALateIndexSaysThatItMayLackAnAsset(t *testing.T) {
 	}
 	if s := must.Get(d.Statement(t.Context(), bondChain{}, new(genesis.Genesis), payee, Period{}, "bonds-A")); fmt.Sprint(s.Balances) != "[{bonds-A 500 500}]" {
 		t.Errorf("if the asset is named, the balances are %v", s.Balances)
+	}
+}
+
+func TestAnIndexThatHasLostAllOfAnAssetsMovementsIsNotReconciled(t *testing.T) {
+	bug := knownbug.Expect(t, "a statement is reconciled without an asset of which the index has lost every movement")
+	s, err := quietIndex(t, 1).Statement(t.Context(), bondChain{}, new(genesis.Genesis), payee, Period{})
+	if err == nil && s.Unreconciled == nil {
+		bug.Errorf("its balances are %v", s.Balances)
 	}
 }
 
