@@ -12,5 +12,5 @@ Tests: `TestAClientFollowsAValidatorThatOnlyMoves` and `TestAClientGainsAnEndpoi
 ## A move on time
 
 In a model-run test of that fix (folio-2), all validators moved as soon as their motion held. A running indexer stood still for good, since it changed a URL only once a node at an old one had shown it that height.
-When a validator's URL fails, the Go client now tries the one that a verified charter has announced, and goes back if that fails too. It must have seen the announcement, which has 64 heights' notice. The TypeScript client was not changed.
+When a validator's URL fails, the Go client now tries the one that a verified charter has announced, and goes back if that fails too. It must have seen the announcement, which has 64 heights' notice. By reading, the TypeScript client asks announced URLs already.
 Test: `TestAClientFollowsAValidatorThatMovesOnTime`.
