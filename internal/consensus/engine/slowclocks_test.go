@@ -198,3 +198,20 @@ func TestAClockThatWasFastForAMomentDoesNotSecondAnotherForGood(t *testing.T) {
 		}
 	})
 }
+
+func TestTheClockOfAValidatorThatHasStoppedSecondsNoOther(t *testing.T) {
+	t.Parallel()
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.seats[2].skew, a.seats[3].skew = time.Hour, time.Hour
+		a.start(0, 1, 2, 3)
+		s := a.seats[0]
+		if must.Get(s.Await(t.Context(), 5)); time.Until(s.Now()) < time.Hour/2 {
+			t.Fatal("the script has failed: the fast clocks were never heeded")
+		}
+		a.stop(3)
+		must.Get(s.Await(t.Context(), s.Newest()+2*clockHeights))
+		if lead := time.Until(s.Now()); lead.Abs() > time.Second {
+			t.Errorf("it still leads by %v", lead)
+		}
+	})
+}
