@@ -141,7 +141,7 @@ func charge(book *genesis.Book, tx *format.Tx, r format.Receipt, ordered func() 
 	case format.CodeDuplicate, format.CodeStaleReference, format.CodeUntimely, format.CodeTableFull, format.CodeNoCredit:
 		return price, nil // Ordering looks at the reference after it has charged.
 	case format.CodeExpired, format.CodeSuspended, format.CodeBacklog:
-		if _, reference := tx.Reference(); tx.IsBundle() || reference != 0 && r.Outcome.Code == format.CodeBacklog {
+		if _, reference := tx.Reference(); book.At(r.Ordered).RunsAsBundle(tx) || reference != 0 && r.Outcome.Code == format.CodeBacklog {
 			return 0, ErrChargeUnknown
 		}
 	}

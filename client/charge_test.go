@@ -63,3 +63,18 @@ func TestAChargeFollowsTheCharterOfTheHeightThatOrdered(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileOfOneLegMayHavePaidBeforeASuspensionEndedIt(t *testing.T) {
+	g := &genesis.Genesis{Window: 50, Applications: []genesis.Application{{Name: "ledger"}}}
+	book, c := genesis.NewBook(g), g.Charter()
+	c.Previous, c.Format, c.Start, c.Applications[0].LegPrice = g.Hash(), genesis.Format3, 100, 10
+	must.Get(0, book.Add(c))
+	d := format.Draft{Expiry: 201, Legs: []format.Leg{Leg("ledger", "any")}}
+	d.Parties, d.Actors, d.Reference, d.NotAfter = []format.Party{format.OneKey(format.Address{1}).Party()}, []uint8{0}, 1, 1
+	d.Seals = []format.Seal{{}}
+	tx := must.Get(d.Blank(format.Address{1}))
+	receipt := format.Receipt{ID: tx.ID, Outcome: format.Reject(0, format.CodeSuspended, ""), Height: 200, Part: format.NodePart, Ordered: 200}
+	if got, err := charge(book, tx, receipt, func() (format.Height, error) { return 0, nil }); !errors.Is(err, ErrChargeUnknown) {
+		t.Errorf("the charge is %d, %v", got, err)
+	}
+}

@@ -125,6 +125,16 @@ func (g *Genesis) CheckCharterSize() error {
 // Adopted reports whether the charter is more than the terms of the genesis.
 func (c *Charter) Adopted() bool { return c.Format > FormatGenesis }
 
+// RunsAsBundle reports whether a transaction that is ordered under this charter waits for a transcript. From [Format3] on,
+// so does one leg with times if its application can undo work, since a queued single cannot be ended at its not_after.
+func (c *Charter) RunsAsBundle(tx *format.Tx) bool {
+	if tx.IsBundle() || tx.IsPlain() || c.Format < Format3 || !tx.Sections().HasTimes() {
+		return tx.IsBundle()
+	}
+	part := c.Part(tx.Legs[0].App)
+	return part >= 0 && !c.Applications[part].SinglesOnly
+}
+
 // Clone returns a copy in which fields, and those of its validators and tenants, may be replaced.
 func (c *Charter) Clone() *Charter {
 	clone := *c

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/engine/contract"
@@ -19,9 +20,13 @@ func (n *node) Latest() time.Time { return n.Now().Add(n.furthestLead) }
 
 // withFile hands a test four validators whose chain gains a second a height, and a file that has so long to live.
 func withFile(t *testing.T, life time.Duration, legs []format.Leg, test func(*testing.T, *cluster, *format.Tx)) {
+	withFileOn(t, vaultGenesis(4), life, legs, test)
+}
+
+func withFileOn(t *testing.T, g *genesis.Genesis, life time.Duration, legs []format.Leg, test func(*testing.T, *cluster, *format.Tx)) {
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(vaultGenesis(0).Time))
-		c, account := newCharteredCluster(t, 1, 1, 1, 1), format.AddressOf(founders[0])
+		time.Sleep(time.Until(g.Time))
+		c, account := charter(t, g, 1, 1, 1, 1), format.AddressOf(founders[0])
 		s := oddity.Specimen{Draft: c.draft(legs...)}
 		s.ActFor(account, account)
 		s.Actors, s.Reference, s.NotBefore, s.NotAfter = make([]uint8, len(legs)), 1, 1, c.timeOf(c.Newest()+1)+life.Milliseconds()
@@ -121,10 +126,15 @@ func TestAProposerHeedsALoneClockOnlyAfterRoundsHaveFailed(t *testing.T) {
 	})
 }
 
-func TestASingleThatHasWaitedPastItsEndDoesNotApply(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, "only the ordering of a single is bound by its not_after")
-	withFile(t, 2*time.Second, touching("a"), func(t *testing.T, c *cluster, file *format.Tx) {
+func vaultsOfFormat3() *genesis.Genesis {
+	g := vaultGenesis(4)
+	g.Format = genesis.Format3
+	return g
+}
+
+// afterAHang returns what becomes of a file of one leg that is good for 2 s, and is ordered as its application hangs for a minute.
+func afterAHang(t *testing.T, g *genesis.Genesis) (during, after string) {
+	withFileOn(t, g, 2*time.Second, touching("a"), func(t *testing.T, c *cluster, file *format.Tx) {
 		for _, n := range c.nodes {
 			n.process("a").stall(time.Minute)
 		}
@@ -132,13 +142,53 @@ func TestASingleThatHasWaitedPastItsEndDoesNotApply(t *testing.T) {
 		for height := range 8 {
 			c.decideAsOne(height % 4)
 		}
-		before := c.nodes[0].outcome(file.ID)
+		during = c.nodes[0].outcome(file.ID)
 		time.Sleep(time.Minute)
 		for height := range 4 {
 			c.decideAsOne(height)
 		}
-		if after := c.nodes[0].outcome(file.ID); before == "pending" && after == "applied" {
-			bug.Errorf("it has applied a minute after its end")
-		}
+		after = c.nodes[0].outcome(file.ID)
 	})
+	return during, after
+}
+
+func TestAFileOfOneLegThatHasWaitedPastItsEndExpires(t *testing.T) {
+	t.Parallel()
+	if during, after := afterAHang(t, vaultsOfFormat3()); during != "0 expired" || after != during {
+		t.Errorf("it is %s during the hang, and %s after it", during, after)
+	}
+}
+
+func TestASingleThatHasWaitedPastItsEndDoesNotApply(t *testing.T) {
+	t.Parallel()
+	singlesOnly := vaultsOfFormat3()
+	singlesOnly.Applications[partOf("a")].SinglesOnly = true
+	for name, g := range map[string]*genesis.Genesis{"format 2": vaultGenesis(4), "singles only": singlesOnly} {
+		t.Run(name, func(t *testing.T) {
+			bug := knownbug.Expect(t, "only the ordering of a single is bound by its not_after")
+			if during, after := afterAHang(t, g); during == "pending" && after == "applied" {
+				bug.Errorf("it has applied a minute after its end")
+			}
+		})
+	}
+}
+
+func TestAFileOfOneLegEndsAsItsSingleWould(t *testing.T) {
+	t.Parallel()
+	for want, only := range map[string]format.Leg{
+		"applied":             leg("a", "touch", 0, 0),
+		"0 purse_not_empty":   leg("a", "give", 0, 5),
+		"0 unpaid_obligation": leg("a", "lend", 0, 5),
+		"0 malformed":         {App: "a", Call: make([]byte, format.MaxTxBytes-1024)},
+	} {
+		for _, g := range []*genesis.Genesis{vaultGenesis(4), vaultsOfFormat3()} {
+			withFileOn(t, g, time.Minute, []format.Leg{only}, func(t *testing.T, c *cluster, file *format.Tx) {
+				c.enqueue([]*format.Tx{file})
+				for height := range 4 {
+					c.decideAsOne(height)
+				}
+				c.expect(c.nodes[0], []format.ID{file.ID}, want)
+			})
+		}
+	}
 }

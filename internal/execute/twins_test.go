@@ -24,7 +24,11 @@ var founders = []ed25519.PrivateKey{keyFrom(1), keyFrom(2), keyFrom(3)}
 
 // newCharteredCluster returns a cluster whose first charter is in force, with prices.
 func newCharteredCluster(t testingT, powers ...int64) *cluster {
-	g := vaultGenesis(len(powers))
+	return charter(t, vaultGenesis(len(powers)), powers...)
+}
+
+// charter starts a cluster with prices, and has it adopt its first charter.
+func charter(t testingT, g *genesis.Genesis, powers ...int64) *cluster {
 	g.Prices = g.TestPrices()
 	for _, key := range founders {
 		g.Founders = append(g.Founders, format.AddressOf(key))

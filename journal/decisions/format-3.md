@@ -21,6 +21,7 @@ The format should change once. So it stayed behind a build tag until it was comp
 | Further holdings of an issued asset can be bought, and founders get some for nothing. | [apps-9](../bugs/execution/holdings-were-used-up.md) |
 | An application is told what growth is free. | [K68](../bugs/kit/free-growth-opened-the-reserve.md) |
 | A bundle ends once it is past its `not_after`. | [watch-4](../bugs/execution/late-bundles-filled-the-room.md) |
+| One leg with times runs as a bundle. | [pendulum-3](../bugs/execution/queued-file-applied-after-its-end.md) |
 | All rows together have a bound on their ranges. | [A record too long to fetch](../bugs/history/record-too-long-to-fetch.md) |
 | A precommit's time carries a fence. This rule and the next change no result, and need every validator to follow them. | [K44](stints.md#the-fence) |
 | No header is refused for its time. | [A slow clock's halt](../bugs/consensus/slow-clocks-stopped-the-time.md) |

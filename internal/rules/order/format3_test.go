@@ -185,6 +185,29 @@ func TestBundlesPastTheirNotAfterEndAtOnce(t *testing.T) {
 	})
 }
 
+func TestOneLegWithTimesEndsAtItsNotAfterAndIsInNoSegment(t *testing.T) {
+	format3Mends(t, "one leg with times waits past its not_after", func() *governed { return adopted(t, 1) }, func(g *governed) bool {
+		d := g.draft(legA)
+		d.Reference, d.NotAfter, d.Expiry = 1, 200, g.Height()+window
+		approved, _ := between(d, []byte{1}, 0).Draft()
+		g.time = 200
+		if codes := g.order(g.referring(2, 1, legA), must.Get(approved.Sign(keyOf(1))), g.referring(2, 2, legA)); codes != nil {
+			t.Fatalf("ordering has ended them with %q", codes)
+		}
+		live := g.Backlog().Queues[0]
+		g.State = must.Get(order.Restore(g.genesis, g.last, &g.chain))
+		if restored := g.Backlog().Queues[0]; restored[len(restored)-1].Digest != live[len(live)-1].Digest {
+			t.Error("a restored state has another segment")
+		}
+		g.time++
+		if !slices.Equal(g.order(), []string{format.CodeExpired}) {
+			return true
+		}
+		g.queued(g.referring(1, 1, legA))
+		return false
+	})
+}
+
 func TestNoGrantMakesARecordTooLongToFetch(t *testing.T) {
 	format3Mends(t, "a record can be longer than its bound", func() *governed { return adopted(t, 1) }, func(g *governed) bool {
 		const most = math.MaxUint64

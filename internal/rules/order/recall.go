@@ -227,8 +227,10 @@ func loadCut(g *genesis.Genesis, record *Record, load func() ([]*format.Batch, e
 	for index, tx := range cut.txs {
 		if len(skipped) > 0 && skipped[0] == index {
 			skipped = skipped[1:]
-		} else if part, ok := g.Part(tx.Legs[0].App); ok && !tx.IsBundle() {
-			cut.singles[part] = append(cut.singles[part], tx)
+		} else if part, ok := g.Part(tx.Legs[0].App); ok && int(part) < len(record.Placement.Segments) {
+			if rest := record.Placement.Segments[part][len(cut.singles[part]):]; len(rest) > 0 && rest[0] == tx.ID {
+				cut.singles[part] = append(cut.singles[part], tx)
+			}
 		}
 	}
 	return cut, nil

@@ -28,8 +28,4 @@ The other transactions of a held batch may expire, and their clients send them a
 **Tests.** `TestAnExpiredFileIsNotOrderedWhileTheChainsTimeIsLate` was expected to fail. `TestVotersRefuseAnOverdueFileUnlessItHasAPolka`, `TestAWaitingBundleDoesNotRunPastItsEndWhileTheChainsTimeIsLate`, `TestAnOverdueFileHoldsItsBatchOnlyUntilItExpires`,
 `TestAProposerHeedsALoneClockOnlyAfterRoundsHaveFailed` and `TestFastClocksOnUnderAThirdAreNotSecondedAndRightOnesAreAfterAHalt` are new.
 
-## Still open: a single that waits for its application
-
-A model-run test of this fix found that a file with one leg, ordered in time behind a hung ledger, applied 21 s after its `not_after` (pendulum-3). So it does at 6fdf59ee.
-**No fix was attempted.** Each copy runs a segment once it is ordered, and an ABCI application cannot undo that, so to end the single later would split the copies.
-For applications that can undo, ordering could end a queued single as it ends a late bundle. That changes results, and the segments that copies have already run. `TestASingleThatHasWaitedPastItsEndDoesNotApply` is expected to fail.
+A model-run test of this fix found [a file that applied late behind a hung application](../execution/queued-file-applied-after-its-end.md).

@@ -50,7 +50,9 @@ export async function chargeOf(
   if (part !== nodePart) return price;
   if (outcome.status === "refused" && code === "unfunded") return 0n;
   if (!body.legs[0].application) return price > 0n && (code === "unauthorized" || (code === "unsupported" && !isFarReference(outcome))) ? undefined : price;
-  const bundle = body.legs.length > 1;
+  const { format, applications } = charterAt(ordered);
+  const takesBundles = applications.some(({ name, singlesOnly }) => name === body.legs[0].application && !singlesOnly);
+  const bundle = body.legs.length > 1 || (body.times !== undefined && format >= 3 && takesBundles);
   let steady = true;
   for (let c = charterAt(ordered); steady && c.start > Math.max(Number(body.expiry) - window + 1, 0); ) {
     c = charterAt(c.start - 1);

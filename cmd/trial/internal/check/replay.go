@@ -136,7 +136,7 @@ func (r *replay) runSingles(block *megablock, p *probe) {
 				if single.tx.IsBundle() || single.tx.Legs[0].App != name {
 					r.findings.violate(record.RuleAtomicity, "height %d settled %s in %s alone, which is not all that it calls", height, single.tx.ID, name)
 				}
-				r.run(block, single, s.ordered, r.times[s.ordered-1])
+				r.run(block, single, s.ordered, s.ordered, r.times[s.ordered-1])
 				if untilProbe--; untilProbe <= 0 && p.bySingle == nil {
 					p.bySingle = r.model.Written()
 				}
@@ -156,7 +156,7 @@ func (r *replay) runBundles(block *megablock, p *probe) {
 		if height > id.Expiry() {
 			r.findings.violate(record.RuleOnce, "height %d ran the bundle %s after its expiry, %d", height, id, id.Expiry())
 		}
-		effect := r.run(block, bundle, entry.Bundle.Ordered, block.manifest.Time)
+		effect := r.run(block, bundle, entry.Bundle.Ordered, height, block.manifest.Time)
 		for _, leg := range bundle.tx.Legs[:legsRun(bundle)] {
 			if part, known := r.genesis.Part(leg.App); known {
 				legs[part]++
@@ -192,16 +192,14 @@ func legsRun(bundle settled) int {
 	return min(int(bundle.outcome.Leg)+1, len(bundle.tx.Legs))
 }
 
-func (r *replay) run(block *megablock, s settled, ordered format.Height, time int64) *model.Effect {
+// run judges a transaction whose legs see the height seen.
+func (r *replay) run(block *megablock, s settled, ordered, seen format.Height, time int64) *model.Effect {
 	r.counts.transactions++
 	r.checkWindow(s.tx.ID, ordered)
 	if s.tx.Genesis() != r.genesisHash {
 		r.findings.violate(record.RuleOnce, "height %d ran %s, which was signed for another genesis, %s", block.manifest.Height, s.tx.ID, s.tx.Genesis())
 	}
-	if s.tx.IsBundle() {
-		ordered = block.manifest.Height
-	}
-	effect := r.effectOf(s.tx, ordered, time)
+	effect := r.effectOf(s.tx, seen, time)
 	if !sameOutcome(effect.Outcome, s.outcome) {
 		r.findings.violate(record.RuleModel, "at height %d, %s (%s) was %v, and in the model %v",
 			block.manifest.Height, s.tx.ID, calls(s.tx.Legs), s.outcome, effect.Outcome)

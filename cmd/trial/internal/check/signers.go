@@ -45,7 +45,7 @@ func (r *replay) order(block *megablock) (judged map[format.ID]bool) {
 			continue
 		}
 		want, ends := s.model.Order(tx, block.manifest.Time)
-		if judged[tx.ID] = hasEnded; !ends && tx.IsBundle() && tx.Sections().Reference != 0 {
+		if judged[tx.ID] = hasEnded; !ends && (tx.IsBundle() || tx.Sections().HasTimes()) && tx.Sections().Reference != 0 {
 			s.ordered[expiry][tx.ID], _ = format.ParseTx(slices.Clone(tx.Bytes)) // apart from its batch
 		}
 		if s.verdict[cmp.Or(want.Code, "accepted")]++; ends != hasEnded || !sameOutcome(want, got) {
