@@ -9,3 +9,6 @@ A CSV of 1,600,000 movements ended in mid-line after 30 s.
 **Fix.** Each question has the timeout, and the SQL has none. It still reads the account's whole history twice.
 
 **Tests.** `TestAStatementReadsItsIndexAfterTheTimeout` and `TestAStatementOutlastsTheTimeoutButNotADiagnosis`.
+
+**What remains.** In a model-run test of that fix (folio-4), the first reading outlasted `history.reads`, and the statement failed as pruned. It could learn the assets and prove their balances first. That was not tried.
+`TestAStatementProvesItsBalancesBeforeItReadsTheMovements` shows the order.

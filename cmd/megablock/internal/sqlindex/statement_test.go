@@ -106,6 +106,30 @@ func TestAnIndexThatHasLostAllOfAnAssetsMovementsIsNotReconciled(t *testing.T) {
 	}
 }
 
+// askedChain notes whether a balance has been asked for.
+type askedChain struct {
+	balanceChain
+	asked bool
+}
+
+func (c *askedChain) Query(ctx context.Context, q client.Query, o client.ReadOptions) (*client.Answer, error) {
+	c.asked = true
+	return c.balanceChain.Query(ctx, q, o)
+}
+
+// The nodes may prune the index's last height while the movements are read. Here that reading fails, and so never ends.
+func TestAStatementProvesItsBalancesBeforeItReadsTheMovements(t *testing.T) {
+	bug := knownbug.Expect(t, "a statement fails if its SQL outlasts the nodes' history.reads")
+	d, chain := quietIndex(t, 1), new(askedChain)
+	must.Get(d.db.Exec("DROP TABLE legs"))
+	if _, err := d.Statement(t.Context(), chain, new(genesis.Genesis), payee, Period{}); !strings.Contains(fmt.Sprint(err), "legs") {
+		t.Fatalf("got %v", err)
+	}
+	if !chain.asked {
+		bug.Errorf("it had asked for no balance yet")
+	}
+}
+
 func TestADebitHasOnlyItsOwnAccountsReference(t *testing.T) {
 	inBoth(t, func(t *testing.T, place string) {
 		key := format.AddressOf(issuerKey)
