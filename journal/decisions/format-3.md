@@ -4,6 +4,7 @@ Several bugs can be mended only by changing a result of ordering, and even a rej
 A halt height could not carry them, since a replay would not know it. [The reference](../../docs/reference/charter.md#format-3) has the rules.
 
 The format should change once. So it stayed behind a build tag until it was complete. A new network now starts with it, and `status` asks an old one for the motion. Any further change of a result needs format 4.
+Builds from 720fe602 on had earlier forms of it. None of them was released, and a chain that one has run under format 3 may not replay.
 
 | Rule | Mends |
 |---|---|

@@ -59,3 +59,36 @@ Right clocks on a third or less do look like fast ones, so that limit holds if o
 
 The README's five promises are those of 5083a1bd. In `promises.md` one row reads weaker: that on signing twice now names an open bug and some fail-backs. The others read the same or stronger.
 Each test that the promises or the known issues name exists. The diff has no path of a machine, and no tester's label outside the journal.
+
+## Changed tests, from bb952b38 to 4c885721
+
+Another model that wrote none of the changes read these, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| `TestAStarvedNodeKeepsTheConnectionOfAClientThatReads` | Unmarked. It has the same delay and a longer one, on a socket of the kernel's. It now runs only on Linux, as the fix does. A new test demands that a full socket is still closed. |
+| `TestASoleKeeperIsNeededWhileAnotherValidatorIsDown` | Unmarked, with the same case and three more. |
+| `TestAReleaseThatRefusesTheFirstGenesisStartsOnANewDisk` | Unmarked and stricter: it must also import, restart and reach its peer's root. |
+| The store's tests that call `reachOn` | The same demands. They set the new floor of 4 GiB to one byte, since their mock disks have a few megabytes. A new test has the real floor. |
+| The gateway's mock chain | Looser: it checks no sequence of an unordered payment. Such a payment has none. |
+| The relay's mock nodes | As strict. One that lacks a topic now refuses it, in the mesh's words. |
+| The checker of `trial` | As strict for what its load sends. It takes a leg's height from where the transaction settled. Its load has no file of one leg, and `shelfOf` still goes by the number of legs. |
+| `TestStateStopsGrowing`, now `TestLapsedObjectsKeepNoKeysOfTheirOwn` | Only its name has changed. |
+| `TestAClientFollowsAValidatorThatOnlyMoves`, `TestFilesFromBeforeAnUpgradeGiveWayToASnapshotAfterLaterBlocks`, `TestTheLogKeepsItsReachAndNoMore`, `withFile`, `newCharteredCluster` | As strict: the same steps, rearranged. |
+
+None is looser without a reason. No seed, time limit or workload of an existing test has changed.
+The new tests run in virtual time, or have no clock in their verdict, but for two that allow five and ten minutes.
+
+| Bug that left the known issues | Mended? |
+|---|---|
+| A starved node drops a sound connection | On Linux, for up to 10 s, and its test is plain. Elsewhere it remains, as the changelog and the journal say. |
+| An upgraded ABCI application that refuses the first `app_state` stays down | Where it may import a snapshot, and its test is plain. An archive, or an application without `snapshots`, still needs the earlier program, as it does for all early heights. |
+| `status --wait` and `/readyz` pass while a validator is down | For the heights that the keeper's own retention or an archive's claim covers, and its test is plain. A peer that answers with an error is taken to hold those, and a dead validator's longer retention is unknown. The journal has both. |
+
+One listed bug has grown. Proven reads now give way sooner on disks below 20 GiB and above 80 GiB, and its entry says so.
+
+The README's five promises are unchanged. In `promises.md` the row on removed members reads weaker. It now names the last seconds, which Limits had already, and it has lost "ever since".
+"The door refuses no single" is unchanged, but under format 3 it no longer covers one leg with times.
+The diff has no path of a machine, and no tester's label outside the journal.
+
+The documents have since been corrected where these two readings found them untrue, and "ever since" is back.

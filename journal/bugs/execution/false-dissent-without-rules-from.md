@@ -15,6 +15,7 @@ If too few validators' applications answer in those 10 s, or too few have the se
 **A bug in the fix (caliper-2).** A model-run test of it at b5474325 had the later ABCI program commit a wrong block on an archive before it was excused. The earlier program inherited that block, differed, and was excused too.
 So `status` asked for the earlier program for good, with no evidence to replay. Now no copy is excused whose `halt_height` lies below the validators' rules.
 One that cannot undo work first runs the height anew, once, as `megablock replay` would. If it still differs, it dissents. That rebuilds its state, which on an archive may leave a `past.N`.
+A model-run test of that saw 8 of 36 past reads `PRUNED` afterwards (vernier-1). No file is lost, and without the fix the archive was stuck, so the fix stays and the case is listed. The cure is to rebuild an archive from the genesis or a copy wherever its journal reaches one.
 
 **A gap in the fix.** `TestABuiltInApplicationSkipsTheHeightsBeforeItsRules` failed once, with a dissent of that follower. A node that is only a few heights behind counts none as missed, so it did not ask.
 A follower now always asks: `TestAFollowerThatIsNearTheTipAsksForRulesFromToo` failed without that. A validator must stop voting at once, so there the gap stays, and `TestAValidatorThatIsNearTheTipAsksForRulesFromToo` is expected to fail.

@@ -12,7 +12,7 @@ Some bound must stay, since a transaction of 200 bytes can change a megabyte, an
 **Cost.** Such an application takes more disk.
 
 **A bug that this fix brought.** At first it left a fifth or 16 GiB, whichever was less. A model-run test of the fixes (caliper-1) gave a validator a disk of 4 GiB and records of 200 KiB. The log grew until 819 MiB were free,
-which is within the node's reserve, so the node ended and did not start again. On a large disk, 16 GiB can also be less than history needs to go on fetching for others. The log now leaves more than each of the node's
+which is within the node's reserve, so the node ended and did not start again. On a large disk, 16 GiB can also be less than history needs to go on fetching for others. Beyond the eighth of the free disk that it may always take, the log now leaves more than each of the node's
 thresholds: `TestTheLogLeavesTheRoomThatItsNodeNeedsOnADiskOfAnySize`.
 
 **Still open.** In that last part of the disk the log gives way, though the node could go on a little longer. History needs that room to hold heights for peers, and an application does not know how much.
