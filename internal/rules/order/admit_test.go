@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/rules/order"
 )
@@ -67,5 +68,23 @@ func TestBundlesThatCanNeverRunLeaveTheirPayerRoom(t *testing.T) {
 		if got := g.Admit(g.sign(keyOf(1), legA, legA)); got.Status != want {
 			t.Errorf("once %d bytes are late, the door says %v", waiting, got.Outcome)
 		}
+	}
+}
+
+func TestAPayersWaitingBundlesKeepOutNoFileOfOneLeg(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "a payer's waiting bundles can have its files of one leg refused")
+	g := adopted(t, 1)
+	g.enact(leg("set", "format", 3))
+	d := g.draft(legB)
+	d.Reference, d.NotAfter, d.Expiry = 1000, 200, g.Height()+window
+	approved, _ := between(d, []byte{1}, 0).Draft()
+	file := must.Get(approved.Sign(keyOf(1)))
+	if got := g.Admit(file); got.Status != format.Applied {
+		t.Fatalf("while nothing waits, the door says %v", got.Outcome)
+	}
+	g.fillRoom(order.MaxPayerBytes*3/4, 200)
+	if got := g.Admit(file); got.Status != format.Applied {
+		bug.Errorf("behind bundles for another application, the door says %v", got.Outcome)
 	}
 }

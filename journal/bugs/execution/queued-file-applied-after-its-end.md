@@ -28,6 +28,7 @@ The other ways were argued, and not built:
 
 **Cost.** Such a file has a bundle's limits, but for the size of its call. It expires if [its call is slow](../../../docs/known-issues.md#work-is-refused-or-expires), takes its payer's room, and may be overtaken by what is ordered after it.
 Its receipt is in the node's part, and a rejection for its purse has a bundle's words. Its leg sees the time of the height that runs it.
+A model-run test of this fix filled a payer's room with bundles for a hung exchange, and had its files for the ledger refused (vernier-2). That is listed. The fix stays, since a late payment is worse.
 
 **Tests.** `TestAFileOfOneLegThatHasWaitedPastItsEndExpires`, `TestOneLegWithTimesEndsAtItsNotAfterAndIsInNoSegment` and `TestAFileOfOneLegMayHavePaidBeforeASuspensionEndedIt` each failed without their part of the fix. `TestAFileOfOneLegEndsAsItsSingleWould` compares outcomes under both formats.
 The finder's script, with a life of 12 s and a hang of 30 s, applied 18 s late before the fix and not at all after it. Four real nodes applied 347 such files through a hang, a kill and a wipe, about as fast as before. The simulation sends none.
