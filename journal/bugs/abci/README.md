@@ -39,6 +39,7 @@
 - [gateway-late-result](gateway-late-result.md): `comet-rpc` never learned a late result, and then called an applied payment failed
 - [gateway-reorders](gateway-reorders.md): `comet-rpc` reordered an account's transactions, and published those that then failed
 - [gateway-timeout-height](gateway-timeout-height.md): A payment applied long after its `timeoutHeight`
+- [genesis-by-a-later-release](genesis-by-a-later-release.md): An upgraded ABCI application ran the genesis, and its earlier program took that over
 - [import-by-earlier-rules](import-by-earlier-rules.md): An ABCI application failed for ever to import a state beyond the halt height
 - [import-outlasted-the-snapshot](import-outlasted-the-snapshot.md): A slow ABCI import never ended
 - [lost-files-needed-an-operator](lost-files-needed-an-operator.md): An ABCI application that lost its files stayed down

@@ -23,6 +23,7 @@
 - [ready-without-an-added-application](ready-without-an-added-application.md): A node was ready without an application that the council had added
 - [removed-origin-went-on](removed-origin-went-on.md): A page of a removed origin went on reading and submitting
 - [sent-replies-pile-up](sent-replies-pile-up.md): A flood of large replies took a node's memory without bound
+- [starved-node-dropped-a-connection](starved-node-dropped-a-connection.md): A node that was starved of CPU dropped a sound connection
 - [strangers-crowd-out-members](strangers-crowd-out-members.md): Strangers with many addresses could close a member's connections
 - [stream-open-for-40-seconds](stream-open-for-40-seconds.md): A stream of submissions stayed open for over 40 s
 - [tokens-were-guessed-freely](tokens-were-guessed-freely.md): A wrong token cost no more than any other call

@@ -7,6 +7,7 @@
 - [a-past-time-during-a-halt](a-past-time-during-a-halt.md): `--at` failed during a halt, even for last week
 - [browser-ran-out-of-connections](browser-ran-out-of-connections.md): In a browser, one hung application stopped all the others
 - [cursor-ended-a-subscription](cursor-ended-a-subscription.md): One cursor ended a TypeScript subscription for good
+- [dead-node-was-called-a-liar](dead-node-was-called-a-liar.md): The Go client called a true certificate invalid when its node died
 - [eight-liars-ended-a-payment](eight-liars-ended-a-payment.md): Eight small validators could end a payment as unfunded
 - [endless-empty-pages](endless-empty-pages.md): One node kept `reference` paging without end
 - [endpoints-of-the-start](endpoints-of-the-start.md): A client kept the endpoints of its start

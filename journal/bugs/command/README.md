@@ -19,6 +19,7 @@
 - [floor-saved-at-exit](floor-saved-at-exit.md): A command read below what `history --follow` had shown
 - [gaps-in-never-and-slips](gaps-in-never-and-slips.md): Gaps in the fixes for "never" and for slips
 - [help-passed-for-a-payment](help-passed-for-a-payment.md): A value of `-h` passed for a payment
+- [index-and-the-style-of-dates](index-and-the-style-of-dates.md): Another `DateStyle` stopped the indexer, and an escape in its URL was refused
 - [index-behind-a-pooler](index-behind-a-pooler.md): The indexer failed behind PgBouncer
 - [index-in-another-encoding](index-in-another-encoding.md): Memos were garbled in a database that is not UTF-8
 - [index-kept-void-heights](index-kept-void-heights.md): The index kept a void payment, and skipped a real one
@@ -40,6 +41,7 @@
 - [query-printed-another-value](query-printed-another-value.md): megablock query printed another value than an ABCI application had stored
 - [receipt-credited-a-copy](receipt-credited-a-copy.md): `receipt` exited with 0 for a rejected copy
 - [right-ledger-config-was-refused](right-ledger-config-was-refused.md): `amend` refused every right config of a ledger with assets
+- [seal-went-into-a-pipe](seal-went-into-a-pipe.md): `sign` showed a seal that it had not kept
 - [seen-height-not-synced](seen-height-not-synced.md): A power loss could lower the height that the command had seen
 - [sign-only-used-a-replaced-key](sign-only-used-a-replaced-key.md): `--sign-only` signed with a key that had been replaced
 - [singles-only-taken-for-abci](singles-only-taken-for-abci.md): The command took every singles_only application for an ABCI one, and conform began below its rules

@@ -7,6 +7,7 @@
 - [damaged-record-passes-for-torn](damaged-record-passes-for-torn.md): A damaged record passed for a torn one, and an honest key signed twice
 - [dead-follower-halts-the-chain](dead-follower-halts-the-chain.md): A dead follower halted a chain whose validators all ran
 - [dropped-before-its-last-height](dropped-before-its-last-height.md): A validator that missed the last height of its keys never said that they had retired
+- [expired-file-paid-while-the-time-was-late](expired-file-paid-while-the-time-was-late.md): An expired payment applied while the chain's time was late
 - [fail-back-signs-twice](fail-back-signs-twice.md): A validator that failed back from a spare machine signed twice
 - [failed-rounds-filled-the-disk](failed-rounds-filled-the-disk.md): While rounds kept failing, one faulty proposer could fill every validator's disk
 - [false-builder](false-builder.md): A proposer could name another validator as the builder of its megablock
@@ -29,6 +30,7 @@
 - [move-to-a-wrong-address](move-to-a-wrong-address.md): A third that moved to wrong addresses halted the chain
 - [next-key-counts-itself](next-key-counts-itself.md): A key that was yet to start vouched to itself
 - [next-key-vouches](next-key-vouches.md): A key that was yet to start vouched for the one in force
+- [no-recovery-below-a-change-of-keys](no-recovery-below-a-change-of-keys.md): No recovery from a follower that stopped below a change of keys
 - [node-key-named-the-operator](node-key-named-the-operator.md): A thief of a node key could name the validator's operator
 - [old-machine-answers-for-its-successor](old-machine-answers-for-its-successor.md): An old machine answered for its successor
 - [old-reboot-waits-for-a-newcomer](old-reboot-waits-for-a-newcomer.md): A reboot that was long over halted the chain when a validator was added
@@ -53,6 +55,7 @@
 - [rolled-back-disk](rolled-back-disk.md): A validator whose disk was rolled back signed twice before its witness had answered
 - [said-voting-and-cast-no-vote](said-voting-and-cast-no-vote.md): A validator said that it voted, and cast no vote for 15 s
 - [second-keys-equivocation-unreported](second-keys-equivocation-unreported.md): An equivocation by a validator's next key was not reported
+- [session-ended-without-a-reason](session-ended-without-a-reason.md): A node that learnt of an era late stopped "without a reason"
 - [short-book-bounds-an-abstention](short-book-bounds-an-abstention.md): A wiped validator fixed its abstention by a book that lacked a charter
 - [slow-clocks-stopped-the-time](slow-clocks-stopped-the-time.md): Slow clocks stopped the chain's time, so an expired payment applied
 - [slow-return-in-late-rounds](slow-return-in-late-rounds.md): A validator that restarted at the first height, with an application away, held up a chain that needed it
@@ -60,7 +63,9 @@
 - [stale-node-passes-for-current](stale-node-passes-for-current.md): A node passed off an ever older height as the newest
 - [stale-time-after-a-halt](stale-time-after-a-halt.md): As a halt ended, an expired file paid, and new payments were booked before the halt
 - [stall-seen-late-from-afar](stall-seen-late-from-afar.md): Behind a slow link, a stalled chain looked healthy for longer than promised
+- [stopped-clock-still-counted](stopped-clock-still-counted.md): A stopped validator's clock still counted
 - [three-ways-to-sign-twice](three-ways-to-sign-twice.md): Three narrow ways for an honest key to sign twice
+- [two-recoveries-missed-each-others-openings](two-recoveries-missed-each-others-openings.md): After a power loss of all, two validators waited for each other for good
 - [upgrade-after-going-back](upgrade-after-going-back.md): An upgrade after going back to an earlier release counted as a reboot
 - [vote-before-the-replay-is-synced](vote-before-the-replay-is-synced.md): A returning validator voted before it had synced what it replayed
 - [waits-that-never-grew](waits-that-never-grew.md): Round trips of 3 s halted consensus, because some waits never grew

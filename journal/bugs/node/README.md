@@ -44,6 +44,7 @@
 - [reopening-read-the-files-anew](reopening-read-the-files-anew.md): A correction of a config ended nodes, or kept them away
 - [reserve-ignored-await-archive](reserve-ignored-await-archive.md): After a full disk, turning `await_archive` off did not let the node start
 - [restart-trusts-the-page-cache](restart-trusts-the-page-cache.md): After a failed sync, a restart trusted the page cache
+- [restored-secrets-were-not-synced](restored-secrets-were-not-synced.md): A start did not sync all the secrets of a restored backup
 - [rotation-cut-off-an-application](rotation-cut-off-an-application.md): A rotation cut a validator off from its application over TLS
 - [rules-from-beside-a-command](rules-from-beside-a-command.md): A built-in application with a `command` did not get `rules_from`
 - [stalled-log-froze-a-node](stalled-log-froze-a-node.md): A node froze when the reader of its log stalled
