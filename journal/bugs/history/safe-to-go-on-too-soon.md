@@ -21,7 +21,7 @@ It costs such a check up to 50 ms and a round trip, or 10 s if the verdict depen
 
 **A third fix.** A validator that was down counted as wanting only what it had last said, so the sole keeper of some heights passed while the other might have been emptied.
 If it counted as wanting all, a dead one would hold whichever node had pruned least. So one with power that is out of reach now counts as wanting what this node would fetch to a new disk (`Store.Lasting`):
-what its retention covers, less one step of pruning, by which like stores may differ, and all that an archive claims. Where the others hold the same, as with equal settings, all go on passing.
+what its retention covers, less one step of pruning, by which like stores may differ, and all that an archive claims. Where the others hold the same, as with equal settings, all go on passing. With a retention by size, one with a new disk fails until it first prunes (vernier-3).
 Peers that refuse the request are taken to hold those heights, or else one dead validator would stop a rolling upgrade at its first node.
 
 While a validator is down, this costs the plain check on a node that keeps more than the others, or whose peers in reach have no more than a third. It lasts until that validator is back, removed or written off.
