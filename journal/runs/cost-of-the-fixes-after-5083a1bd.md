@@ -15,3 +15,5 @@ A later series, by the same method, took the CPU of the whole run from the host:
 | 0d9660ae | 386, 372, 378 | 511, 395, 403 | 74.5, 66.2, 70.6 |
 
 The first run of each also compiled `trial`. In both series, the runs of one commit differ by more than the two commits do. This workload has no restart or overload, where the fixes cost most.
+
+The same comparison at 9fd31f20 gave a p99 of 370, 372 and 368 ms, against 370, 372 and 370 for 5083a1bd.

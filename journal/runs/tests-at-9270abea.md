@@ -51,3 +51,6 @@ With those mended it ran twice, on eight cores of a crowded machine. The product
 
 The short tests of every package but the simulation, `cmd/trial` and `e2e/` ran over 7,000 times in all, with their process paused for up to 350 ms at random. None failed.
 Two other failures were bugs in the product: `TestOneLyingWitnessCannotHaveAnAlarmNameAnotherTransaction` about once in ten runs, and `TestABuiltInApplicationSkipsTheHeightsBeforeItsRules` at b5474325.
+
+`TestAnUpgradedApplicationSkipsNoResultsUntilMostPeersHavePrunedThem` failed in CI at 9fd31f20, and in 4 of 120 repeats. The test was wrong. Its two peers pruned height 1 only after the node had that height, so the node could fetch the results first, and then rightly took the snapshot.
+With a pause there, the node had the results and the test failed. The peers now prune first, which passes with the same pause. Its demands are unchanged.
