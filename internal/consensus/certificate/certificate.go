@@ -148,6 +148,9 @@ func (v *Verifier) Roll(c *Certificate) (proposer int, signers []int, err error)
 		return 0, nil, err
 	}
 	voters := v.voters(c.Height)
+	if !bytes.Equal(d.validatorsHash, voters.hash[:]) { // It was verified by an earlier roster like its own.
+		return 0, nil, fmt.Errorf("%w: %w", ErrInvalid, ErrUnknownRoster)
+	}
 	seat := slices.IndexFunc(voters.list, func(v voter) bool { return bytes.Equal(v.address, d.proposer) })
 	if seat < 0 || len(d.precommits) != len(voters.list) {
 		return 0, nil, fmt.Errorf("%w: it names other validators", ErrInvalid)
