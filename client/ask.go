@@ -276,6 +276,9 @@ func (e *errand) pause(now time.Time) time.Duration {
 
 // over reports whether the read ends without having had enough, and with what error.
 func (e *errand) over(now time.Time) (bool, error) {
+	if errors.Is(e.lastErr, ErrUpgradeNeeded) { // That is proven, so no other endpoint can do better.
+		return true, e.lastErr
+	}
 	if len(e.open) > 0 {
 		return false, nil
 	}

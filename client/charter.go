@@ -33,7 +33,7 @@ func (v *Verifier) Links(first int, links ...[]byte) error {
 		if first+i < len(v.book.Charters()) {
 			continue
 		}
-		charter, err := certificate.VerifyLink(v.book, link)
+		charter, err := certificate.VerifyAnyLink(v.book, link)
 		if err == nil {
 			err = v.book.Add(charter)
 		}

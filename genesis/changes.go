@@ -96,5 +96,8 @@ func Changes(old, next *Charter) (lines []string) {
 	number("node_price", old.NodePrice, next.NodePrice)
 	number("row_price", old.RowPrice, next.RowPrice)
 	number("max_rows", old.MaxRows, next.MaxRows)
+	for _, tag := range next.Additions.changedFrom(old.Additions) {
+		say("%s changes", cmp.Or(knownTags[tag], fmt.Sprintf("addition %d, which this release does not know,", tag)))
+	}
 	return lines
 }

@@ -21,10 +21,10 @@ import (
 func passFormat3(n *Network) (check func(*Node)) {
 	t, v := n.T, n.Nodes[1]
 	asks := func() bool {
-		return slices.ContainsFunc(v.Status().GetWarnings(), func(w string) bool { return strings.Contains(w, "amend set format 3") })
+		return slices.ContainsFunc(v.Status().GetWarnings(), func(w string) bool { return strings.Contains(w, "amend set format 4") })
 	}
 	Await(t, "the status to ask for the motion", asks)
-	n.Pass("set format 3", fmt.Sprint("grant ", format.Address{}.Value(), " 625 100 16"))
+	n.Pass("set format 4", fmt.Sprint("grant ", format.Address{}.Value(), " 625 100 16"))
 	Await(t, "the status to be content", func() bool { return !asks() })
 
 	payment := Payment()

@@ -11,8 +11,13 @@ import (
 	"tidewater.example/megablock/internal/rules/order"
 )
 
-// A release before format 3 has rejected a vote for it. That must replay, and no proposer may do the same today.
-func TestAnEarlyVoteForFormat3KeepsItsRejection(t *testing.T) {
+// A release before a format has rejected a vote for it. That must replay, and no proposer may do the same today.
+func TestAnEarlyVoteForAFormatKeepsItsRejection(t *testing.T) {
+	earlyVoteKeepsItsRejection(t, genesis.Format3, order.BeforeFormat3)
+	earlyVoteKeepsItsRejection(t, genesis.Format4, order.BeforeFormat4)
+}
+
+func earlyVoteKeepsItsRejection(t *testing.T, version uint64, release order.Release) {
 	synctest.Test(t, func(t *testing.T) {
 		g := vaultGenesis(1)
 		g.Validators[0].NodeKey = format.AddressOf(keyFrom(100))
@@ -21,10 +26,10 @@ func TestAnEarlyVoteForFormat3KeepsItsRejection(t *testing.T) {
 		for range genesis.FirstNotice {
 			c.decide(0)
 		}
-		vote := client.Vote(1, client.NodeLeg("set", format.Text("format"), format.Uint(genesis.Format3)))
+		vote := client.Vote(1, client.NodeLeg("set", format.Text("format"), format.Uint(version)))
 		early := c.submitAs(keyFrom(200), vote)
 		m := c.propose(0)
-		m.Node = c.nodes[0].NodeBy(order.BeforeFormat3, m, must.Get(c.Batches(t.Context(), m.Cut, 0)))
+		m.Node = c.nodes[0].NodeBy(release, m, must.Get(c.Batches(t.Context(), m.Cut, 0)))
 		m.Root = m.CombinedRoot()
 		if c.votes(0, m) > 0 {
 			t.Error("a validator votes for the old rejection")

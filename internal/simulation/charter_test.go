@@ -58,7 +58,7 @@ func (c *clients) govern() {
 		motion := []format.Leg{nodeLeg("grant", format.AddressOf(clientKeys[0]).Value(), format.Uint(0), format.Uint(20), format.Uint(format.DefaultRanges))}
 		switch turn := (now.affairs.motions + uint64(c.seed/4%2)) % 4; {
 		case c.owesFormat3():
-			motion = []format.Leg{setFormat3}
+			motion = []format.Leg{c.setFormat()}
 		case turn == 1 && len(c.genesis.Validators) <= 4: // More would not fit in a transaction here.
 			motion = nil
 			for _, v := range scaled(c.genesis, now.affairs.nextScale()) {
@@ -379,7 +379,7 @@ func (o *oracle) countAffairs(before, after serialAffairs) {
 	if after.format3 != 0 && after.format3 == o.now().height {
 		o.count("changes to format 3")
 	}
-	if len(before.starts) == 0 && len(after.starts) > 0 && o.genesis.Format == genesis.Format3 {
+	if len(before.starts) == 0 && len(after.starts) > 0 && o.genesis.Format >= genesis.Format3 {
 		o.count("first charters of format 3")
 	}
 	if after.installed != before.installed {

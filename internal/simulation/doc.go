@@ -31,10 +31,10 @@
 //	retention  checks what a node prunes, and what it regains
 //	oracle     checks every vote, commit, receipt and read against a serial run
 //	clients    vote for amendments, some of which change the roster; write and read, and demand progress of whole nodes in the calm
-//	format     has a third of the worlds of whole nodes begin with charter format 3, and a third change to it
+//	format     has a third of the worlds of whole nodes begin with charter format 3 or 4, and a third change to it
 //	turnover   in seeds above a billion, has validators added, removed and given new keys, and an application added
 //	relapse    in seeds above 500 million, or 1,500 million with turnover, rolls a key back and moves it between machines
-//	oldmachine in the upper half of those, leaves machines with replaced keys running, and gives bare worlds format 3
+//	oldmachine in the upper half of those, leaves machines with replaced keys running, and gives bare worlds such a format
 //	bare       demands a decision within a bound on rounds in each calm
 //
 // Go's scheduler takes no seed, so the tests build themselves again with a few

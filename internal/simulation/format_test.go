@@ -7,7 +7,7 @@ import (
 	"tidewater.example/megablock/genesis"
 )
 
-// A formats is which charter formats a world of whole nodes runs under.
+// A formats is which charter formats a world of whole nodes runs under. Here 3 stands for the [laterFormatOf] its seed.
 type formats int
 
 const (
@@ -21,17 +21,27 @@ func formatOf(seed uint64) formats {
 	return formats(format.Sum(binary.AppendUvarint(nil, seed))[0] % 3)
 }
 
-// foundWithFormat3 names all operators but the last, which is left to its node key.
-func foundWithFormat3(g *genesis.Genesis) {
-	g.Format = genesis.Format3
+// laterFormatOf returns the format, 3 or above, that a world is born with or changes to. Most get the newest.
+func laterFormatOf(seed uint64) uint64 {
+	if format.Sum(binary.AppendUvarint(nil, seed))[1]%4 == 0 {
+		return genesis.Format3
+	}
+	return genesis.NewestFormat
+}
+
+// foundWithFormat names all operators but the last, which is left to its node key.
+func foundWithFormat(g *genesis.Genesis, version uint64) {
+	g.Format = version
 	for slot := range len(g.Validators) - 1 {
 		g.Validators[slot].Operator = format.AddressOf(operatorKey(slot))
 	}
 }
 
-var setFormat3 = nodeLeg("set", format.Text("format"), format.Uint(genesis.Format3))
+func (w *world) setFormat() format.Leg {
+	return nodeLeg("set", format.Text("format"), format.Uint(laterFormatOf(w.seed)))
+}
 
-// owesFormat3 reports whether the council is yet to pass [setFormat3].
+// owesFormat3 reports whether the council is yet to pass [world.setFormat].
 func (w *world) owesFormat3() bool {
 	return formatOf(w.seed) == changesTo3 && w.oracle.now().affairs.format3 == 0
 }
@@ -45,7 +55,7 @@ func (w *world) proven(call format.Leg, name string, k key, operator format.Addr
 }
 
 func (s *serial) hasFormat3(height format.Height) bool {
-	return s.genesis.Format == genesis.Format3 || s.affairs.format3 != 0 && s.affairs.format3 <= height
+	return s.genesis.Format >= genesis.Format3 || s.affairs.format3 != 0 && s.affairs.format3 <= height
 }
 
 // hasProof reports whether a call is one that only format 3 takes.

@@ -34,7 +34,7 @@ func withNewcomer(g *genesis.Genesis, singlesOnly bool) *genesis.Genesis {
 func (w *world) drawAmendment() format.Leg {
 	affairs := w.oracle.now().affairs
 	if w.owesFormat3() && affairs.motions == 1 {
-		return setFormat3
+		return w.setFormat()
 	}
 	for roster := w.rosterAt(forever); ; {
 		slot := w.IntN(len(roster))

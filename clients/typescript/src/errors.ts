@@ -45,6 +45,15 @@ export class Lapsed extends Error {
   }
 }
 
+/** The network has passed a charter with an addition that clients must understand, and this one does not. */
+export class UpgradeNeeded extends Error {
+  override name = "UpgradeNeeded";
+
+  constructor(reason: string) {
+    super(`this program must be upgraded: ${reason}`);
+  }
+}
+
 export function wellFormed(condition: unknown, otherwise: string): asserts condition {
   if (!condition) throw new Malformed(otherwise);
 }

@@ -2,9 +2,10 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { Forged, Malformed } from "../src/errors.js";
+import { Forged, Malformed, UpgradeNeeded } from "../src/errors.js";
 import { concat, decode, empty, hex, unhex, zeros } from "../src/format/bytes.js";
-import { decodeCharter, parseGenesis } from "../src/format/genesis.js";
+import { checkUnderstood, decodeCharter, parseGenesis } from "../src/format/genesis.js";
+import { provenHeadPart } from "../src/format/head.js";
 import { readPath } from "../src/format/merkle.js";
 import { decodeManifest, decodeOutputs, decodeReceipt, encodeLapse, hasOutputs, nodePart, resultsRoot } from "../src/format/results.js";
 import { type Body, decodeTransaction, expiryOf, Feed, leg, Policy, sealed } from "../src/format/transaction.js";
@@ -115,6 +116,20 @@ test("the genesis, however it is saved, and a charter", () => {
   assert.throws(() => parseGenesis(text.replace("window", "windows")), /unknown field "windows"/);
   const charter = decodeCharter(unhex(file("genesis/testdata/charter.txt")));
   assert.deepEqual([hex(charter.previous), charter.start, charter.validators[0].api, charter.applications.length], [want, 300, "https://a", 3]);
+});
+
+test("a later release's charter is followed, unless it has an odd tag", () => {
+  const encoded = file("genesis/testdata/additions.txt");
+  const charter = decodeCharter(unhex(encoded));
+  assert.deepEqual([charter.format, hex(charter.additions.get(1000n) ?? empty)], [9, "0102"]);
+  checkUnderstood(charter);
+  assert.throws(() => checkUnderstood(decodeCharter(unhex(encoded.replace(/e807020102$/, "e907020102")))), UpgradeNeeded);
+});
+
+test("a part of the node's head", () => {
+  assert.equal(hex(provenHeadPart(bytesOf("head.proof"), "second", bytesOf("head.root"))), "0203");
+  assert.throws(() => provenHeadPart(bytesOf("head.proof"), "first", bytesOf("head.root")), Forged);
+  assert.throws(() => provenHeadPart(bytesOf("head.proof"), "second", zeros), Forged);
 });
 
 test("what is cut short, drawn out or respelt does not decode", () => {

@@ -2,7 +2,7 @@
 import { empty, hex } from "../src/format/bytes.js";
 import { decodeReceipt } from "../src/format/results.js";
 import { expiryOf } from "../src/format/transaction.js";
-import { Address, Client, Forged, Key, leg, Malformed, parseGenesis } from "../src/index.js";
+import { Address, Client, Forged, Key, leg, Malformed, parseGenesis, UpgradeNeeded } from "../src/index.js";
 import { Node } from "../src/net/node.js";
 import { type Request, Router } from "../src/net/router.js";
 import { Verifier, verifyReceipt } from "../src/verify/verifier.js";
@@ -115,10 +115,10 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
 
 /** Resolves with the answer, or rejects with the first forgery that the client holds against the node. */
 const ask = (url: string) => new Promise((resolve, reject) => {
-  Router.prototype.blame = (node, failure) => void (node.endpoint.url === url && isForgery(failure) && reject(failure));
+  Router.prototype.blame = (node, failure) => void (node.endpoint.url === url && isDisbelief(failure) && reject(failure));
   Promise.resolve(questions(() => new Client({ genesis, endpoints: [{ url }] }))[name](...args)).then(resolve, reject);
 });
-const isForgery = (error: unknown) => error instanceof Forged || error instanceof Malformed;
+const isDisbelief = (error: unknown) => error instanceof Forged || error instanceof Malformed || error instanceof UpgradeNeeded;
 const show = (answer: unknown) => JSON.stringify(answer, (_, v: unknown) => (typeof v === "bigint" ? String(v) : v instanceof Uint8Array ? hex(v) : v));
 
 /** Asks all validators. One of them is the nearest, and gets the first attempt of each request, whatever it has done before. */
@@ -133,5 +133,5 @@ async function askAll(nearest: number) {
 
 const answers: string[] = [];
 if (typeof whom === "number") answers.push(await askAll(whom).then(show, String));
-else for (const url of whom) answers.push(await ask(url).then(show, (error: Error) => (isForgery(error) ? `refused: ${error.message}` : Promise.reject(error))));
+else for (const url of whom) answers.push(await ask(url).then(show, (error: Error) => (isDisbelief(error) ? `refused: ${error.message}` : Promise.reject(error))));
 process.stdout.write(JSON.stringify(answers), () => process.exit());

@@ -11,7 +11,20 @@ import (
 const MaxLinkBytes = MaxBytes + genesis.MaxCharterBytes + 64
 
 // VerifyLink checks that an encoded link leads from the newest charter of a book to the next, and returns that.
+// It is for nodes, and so fails for a charter whose rules this release lacks.
 func VerifyLink(book *genesis.Book, encoded []byte) (*genesis.Charter, error) {
+	charter, err := VerifyAnyLink(book, encoded)
+	if err == nil {
+		err = charter.CheckForNode()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return charter, nil
+}
+
+// VerifyAnyLink is [VerifyLink] for clients, which follow the charters of later releases too.
+func VerifyAnyLink(book *genesis.Book, encoded []byte) (*genesis.Charter, error) {
 	link, err := format.ParseLink(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("%w: link: %w", ErrInvalid, err)

@@ -61,6 +61,9 @@ func (s *Store) load(index int) error {
 		return err
 	}
 	charter, err := genesis.ParseCharter(link.Charter)
+	if err == nil {
+		err = charter.CheckForNode()
+	}
 	if err != nil {
 		return err
 	}

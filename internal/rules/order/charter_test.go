@@ -31,6 +31,7 @@ type governed struct {
 	time    int64
 	salt    uint64
 	growth  uint64 // that each transaction buys
+	release order.Release
 }
 
 func newGoverned(t rapid.TB, powers ...int64) *governed {
@@ -90,7 +91,7 @@ func (g *governed) vote(slot int, motion ...format.Leg) *format.Tx {
 // order commits a height that runs nothing in any application, and returns the codes of the node's results.
 func (g *governed) order(txs ...*format.Tx) (codes []string) {
 	batches := batchesOf(txs...)
-	for _, segment := range g.commit(g.Order(g.time, batches), batches, make([]int, 3), nil).Results {
+	for _, segment := range g.commit(g.OrderBy(g.release, g.time, batches), batches, make([]int, 3), nil).Results {
 		for _, result := range segment.List {
 			if !result.Outcome.Valid() {
 				g.t.Fatalf("%v cannot be encoded", result.Outcome)

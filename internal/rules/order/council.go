@@ -164,9 +164,9 @@ func (t *sitting) set(_ format.Address, args format.Values) fault {
 	case name == "council" && value.Kind == address:
 		c.Council = value.Address()
 		_, f = t.provide(c.Council)
-	case name == "format" && value == format.Uint(genesis.Format3) && t.release != BeforeFormat3:
-		c.Format = genesis.Format3
-		*t.ambiguous = !t.hasFormat3()
+	case name == "format" && value.Kind == number && value.Uint >= max(c.Format, genesis.Format3) && value.Uint <= t.release.newestFormat():
+		c.Format = value.Uint
+		*t.ambiguous = *t.ambiguous || t.charter(t.height).Format < c.Format
 	case name == "quarantine" && (value == format.Text("on") || value == format.Text("off")):
 		c.Quarantine = value.Data == "on"
 	case name == "row_price" && value.Kind == number:

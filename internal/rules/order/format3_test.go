@@ -22,10 +22,10 @@ func TestAnOldGenesisGetsFormat3OnlyByAMotion(t *testing.T) {
 	}
 	g.enact(leg("set", "format", 3))
 	g.want(format.CodeUnsupported, g.vote(0, leg("set", "format", 2)))
-	g.want(format.CodeUnsupported, g.vote(0, leg("set", "format", 4)))
+	g.want(format.CodeUnsupported, g.vote(0, leg("set", "format", genesis.NewestFormat+1)))
 	c := must.Get(genesis.ParseCharter(g.Charter().Encode()))
-	c.Format++
-	if _, err := genesis.ParseCharter(c.Encode()); err == nil {
+	c.Format = genesis.NewestFormat + 1
+	if must.Get(genesis.ParseCharter(c.Encode())).CheckForNode() == nil {
 		t.Error("this release would follow a later one's format")
 	}
 }

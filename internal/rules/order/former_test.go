@@ -150,7 +150,9 @@ func TestAPricedChainOfFormat3KeepsItsRoots(t *testing.T) {
 	for range order.MaxVoterLegs + 1 {
 		cut = append(cut, g.sign(keyOf(61), leg("give", account(1), 0)))
 	}
-	g.order(g.vote(0, leg("set", "format", 4))) // A later release must still replay its rejection: see [order.Release].
+	g.release = order.BeforeFormat4 // That release rejected this vote, which must replay.
+	g.order(g.vote(0, leg("set", "format", 4)))
+	g.release = order.ThisRelease
 	g.order(append(cut, g.sign(keyOf(1), leg("accept")))...)
 	g.skip(genesis.Notice)
 	for i := range order.MaxGrantedRanges/format.MaxRanges + 2 {

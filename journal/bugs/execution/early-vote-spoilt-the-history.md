@@ -11,4 +11,4 @@ Another spelling would not have helped, since an operator could send that early 
 
 **Cost.** Such a cut is ordered twice.
 
-**Tests.** `TestAnEarlyVoteForFormat3KeepsItsRejection`. `TestAChainOfTheFirstCharteredReleaseGoesOn` has such a vote in the history that 5083a1bd makes.
+**Tests.** `TestAnEarlyVoteForAFormatKeepsItsRejection`. `TestAChainOfTheFirstCharteredReleaseGoesOn` has such a vote in the history that 5083a1bd makes.

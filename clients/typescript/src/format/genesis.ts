@@ -1,5 +1,5 @@
 // The genesis, and the charters that succeed it.
-import { wellFormed } from "../errors.js";
+import { UpgradeNeeded, wellFormed } from "../errors.js";
 import { compare, decode, hash, tag, unhex, utf8, Writer } from "./bytes.js";
 
 export interface Validator {
@@ -25,6 +25,8 @@ export interface Charter {
   prices: { byte: bigint; growth: bigint; node: bigint; row: bigint };
   /** The council, its nominee, the operators and the node keys, whose node legs are free. */
   governors: Uint8Array[];
+  /** The fields that formats from 4 on have added, by tag. */
+  additions: Map<bigint, Uint8Array>;
 }
 
 export interface Genesis extends Charter {
@@ -66,7 +68,10 @@ function nanoseconds(duration: string): bigint {
   return terms.reduce((sum, [, integer, fraction = "", unit]) => sum + (BigInt(integer + fraction) * units[unit]) / 10n ** BigInt(fraction.length), 0n);
 }
 
-const newestFormat = 3n;
+const newestFormat = 4n;
+
+/** The tags of the additions that this client understands. It may skip any other, unless its tag is odd. */
+const knownTags = new Set<bigint>();
 
 const priceNames = ["byte", "leg", "growth", "row", "public_rate", "founder_rows", "founder_rate", "founder_credit"] as const;
 
@@ -102,14 +107,14 @@ export function parseGenesis(file: string): Genesis {
   if (founders.length || priced) w.list(founders, (founder) => w.raw(unhex(text(founder), 32)));
   if (priced) for (const name of priceNames) w.uint(whole(object(g.prices, ...priceNames)[name]));
   const [format, inner, outer] = [whole(g.format), hash(w.done()), new Writer()];
-  wellFormed(format === 0n || format === newestFormat, `the genesis has format ${format}, which this release cannot follow`);
+  wellFormed(format === 0n || (format >= 3n && format <= newestFormat), `the genesis has format ${format}, which this release cannot follow`);
   wellFormed(format > 0n || !operators.some((operator) => operator.some(Boolean)), "a validator's operator needs format 3");
   outer.raw(tag("G")).uint(0).uint(format).raw(inner).list(operators, (operator) => outer.raw(operator));
 
   return {
     hash: format ? hash(outer.done()) : inner, format: 1, start: 0, network: text(g.network), window: Number(whole(g.window)), blockIntervalMs: Number(interval) / 1e6,
     validators, applications: applications.map((a) => ({ name: text(a.name), singlesOnly: a.singles_only === "true", legPrice: 0n })),
-    prices: { byte: 0n, growth: 0n, node: 0n, row: 0n }, governors: [],
+    prices: { byte: 0n, growth: 0n, node: 0n, row: 0n }, governors: [], additions: new Map(),
   };
 }
 
@@ -118,7 +123,7 @@ export function decodeCharter(bytes: Uint8Array): Charter & { previous: Uint8Arr
     const uints = (length: number) => Array.from({ length }, () => r.uint());
     r.expect("A");
     const [previous, start, format, council, interval] = [r.raw(32), r.number(), r.uint(), r.raw(32), r.number(), r.bool()];
-    wellFormed(format >= 2n && format <= newestFormat, `a charter has format ${format}, which this release cannot follow`);
+    wellFormed(format >= 2n, `a charter has format ${format}`);
     const governors = [council];
     const validators = r.list((): Validator => {
       const [name, power, consensusKey, nodeKey, operator, , , api] = [r.text(), r.uint(), r.raw(32), r.raw(32), r.raw(32), r.uint(), r.text(), r.text()];
@@ -137,8 +142,18 @@ export function decodeCharter(bytes: Uint8Array): Charter & { previous: Uint8Arr
       governors.push(r.raw(32));
       r.raw(32 * applications.length); // the hashes of the configs
     }
-    return { hash: hash(bytes), previous, start, format: Number(format), blockIntervalMs: interval / 1e6, validators, applications, prices, governors: governors.filter((a) => a.some(Boolean)) };
+    const additions = new Map(format >= 4n ? r.list(() => [r.uint(), r.bytes()] as const, 1024) : []);
+    return {
+      hash: hash(bytes), previous, start, format: Number(format), blockIntervalMs: interval / 1e6, validators, applications, prices,
+      governors: governors.filter((a) => a.some(Boolean)), additions,
+    };
   });
+}
+
+/** Throws if the charter has an addition that clients must understand, and this one does not. */
+export function checkUnderstood({ additions, start, format }: Charter): void {
+  const unknown = [...additions.keys()].find((addition) => addition % 2n === 1n && !knownTags.has(addition));
+  if (unknown !== undefined) throw new UpgradeNeeded(`the charter from height ${start}, of format ${format}, has addition ${unknown}, which this release does not know`);
 }
 
 export const powerOf = (validators: Iterable<{ power: bigint }>): bigint => [...validators].reduce((sum, v) => sum + v.power, 0n);

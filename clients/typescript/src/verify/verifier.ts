@@ -1,7 +1,7 @@
 import { type shelf, verify } from "#platform";
 import { proven } from "../errors.js";
 import { concat, decode, empty, equal, hash, hex, tag } from "../format/bytes.js";
-import { type Charter, decodeCharter, type Genesis, powerOf, type Validator } from "../format/genesis.js";
+import { type Charter, checkUnderstood, decodeCharter, type Genesis, powerOf, type Validator } from "../format/genesis.js";
 import { type Claim, decodeOutputs, encodeLapse, hasOutputs, type Marks, marksOf, nodePart, type Outcome, type Output, type Place, resultsRoot } from "../format/results.js";
 import { expiryOf } from "../format/transaction.js";
 import { type Certificate, validatorsHash, verifyCertificate } from "./certificate.js";
@@ -113,6 +113,7 @@ export class Verifier {
     if (known && (bytes.length === 0 || !this.isDated(known.certificate) || equal(hash(bytes), known.digest))) return known.certificate;
     const certificate = verifyCertificate(bytes, this.genesis.hash, (h) => this.charterAt(h));
     proven(certificate.height === height, "the certificate is of another height");
+    checkUnderstood(this.charterAt(height));
     this.#certificates.set(height, { certificate, digest: hash(bytes) });
     if (this.#certificates.size > keptCertificates) this.#certificates.delete(this.#certificates.keys().next().value ?? 0);
     this.#reach(height);
