@@ -106,13 +106,18 @@ func (c *Client) isOwedAThird() bool {
 	return all.power > c.router.total()*2/3
 }
 
-// agreeOnRow is [agree] for something that follows from an account's row, and returns the newest of the answers. Honest nodes
-// differ on a busy account if they answer at different heights, so it then asks again from the highest.
+// agreeOnRow is [agreeOnAccount] for something that follows from the row alone.
 func agreeOnRow[G comparable](ctx context.Context, c *Client, account format.Address, o ReadOptions, gistOf func(format.Row) G) (rowAnswer, Agreement, error) {
+	return agreeOnAccount(ctx, c, format.Subject{Account: account}, o, func(a rowAnswer) G { return gistOf(a.of(account)) })
+}
+
+// agreeOnAccount is [agree] for what the nodes say of an account, and returns the newest of the answers. Honest nodes
+// differ on a busy account if they answer at different heights, so it then asks again from the highest.
+func agreeOnAccount[G comparable](ctx context.Context, c *Client, subject format.Subject, o ReadOptions, gistOf func(rowAnswer) G) (rowAnswer, Agreement, error) {
 	o.Height = 0
 	for tries := 1; ; tries++ {
 		floor := c.Height()
-		answers, agreement, err := agree(ctx, c, o, c.askRow(account, o), func(a rowAnswer) G { return gistOf(a.of(account)) })
+		answers, agreement, err := agree(ctx, c, o, c.askRow(subject, o), gistOf)
 		if err == nil {
 			return slices.MaxFunc(answers, func(a, b rowAnswer) int { return cmp.Compare(a.height, b.height) }), agreement, nil
 		}

@@ -150,8 +150,9 @@ func (c *Client) Row(ctx context.Context, account format.Address, o ReadOptions)
 }
 
 type rowAnswer struct {
-	row    *format.Row
-	height format.Height
+	row     *format.Row
+	height  format.Height
+	settled bool // the reference that was asked about is forgotten, and all that has it has its receipt
 }
 
 // of returns the row, or what stands for it if the account has none.
@@ -159,10 +160,11 @@ func (a rowAnswer) of(account format.Address) format.Row {
 	return *cmp.Or(a.row, &format.Row{Lock: account})
 }
 
-func (c *Client) askRow(account format.Address, o ReadOptions) call[rowAnswer] {
-	r := c.newReading(o)
+func (c *Client) askRow(subject format.Subject, o ReadOptions) call[rowAnswer] {
+	r, account := c.newReading(o), subject.Account
+	request := &apiv1.GetAccountRequest{Account: account.String(), Reference: subject.Reference, MinHeight: uint64(r.least)}
 	return func(ctx context.Context, l *link) (a rowAnswer, _ error) {
-		response, err := l.service.GetAccount(ctx, connect.NewRequest(&apiv1.GetAccountRequest{Account: account.String(), MinHeight: uint64(r.least)}))
+		response, err := l.service.GetAccount(ctx, connect.NewRequest(request))
 		if err != nil {
 			return a, err
 		}
@@ -173,7 +175,7 @@ func (c *Client) askRow(account format.Address, o ReadOptions) call[rowAnswer] {
 			}
 			a.row = &row
 		}
-		a.height = format.Height(response.Msg.GetHeight())
+		a.height, a.settled = format.Height(response.Msg.GetHeight()), response.Msg.GetSettled()
 		return a, c.confirmUnproven(ctx, l, r, a.height)
 	}
 }

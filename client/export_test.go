@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"tidewater.example/megablock/format"
+)
 
 // Age makes the last Sync older.
 func (c *Client) Age(by time.Duration) { c.syncedAt.Add(-by.Milliseconds()) }
@@ -18,4 +22,14 @@ func (c *Client) Disempower(endpoint int) {
 	slots := []int{0, 1, 2, 3}
 	slots[endpoint] = none
 	c.router.reweigh(c.genesis.Roster(), slots)
+}
+
+// Turns returns how many of an account's references are under way, or wait for that.
+func (c *Client) Turns(account format.Address) int {
+	c.turns.mu.Lock()
+	defer c.turns.mu.Unlock()
+	if l := c.turns.lines[account]; l != nil {
+		return len(l.open)
+	}
+	return 0
 }

@@ -44,39 +44,6 @@ func (c *Client) SignAll(ts []Transaction) (signed []*format.Tx, _ error) {
 	return signed, nil
 }
 
-// A wave counts each account's references that are under way. They settle in any order, and a row
-// that had more ranges than it may would forget the lowest numbers, used or not.
-type wave struct {
-	client       *Client
-	sent, ranges map[format.Address]int
-}
-
-// add counts a group's references, and reports whether the rows have room for them.
-func (w *wave) add(ctx context.Context, group []Transaction) (fits bool) {
-	fits = true
-	for _, t := range group {
-		if t.Reference == 0 {
-			continue
-		}
-		holder, _ := t.sender()
-		if t.Parties != nil {
-			holder = t.Parties[0].Account
-		}
-		if w.sent[holder]++; w.sent[holder] <= format.DefaultRanges {
-			continue
-		}
-		if w.ranges[holder] == 0 {
-			w.ranges[holder] = format.DefaultRanges
-			answer, agreement, _ := agreeOnRow(ctx, w.client, holder, ReadOptions{}, func(row format.Row) int { return row.MaxRanges })
-			if agreement == OfAThird {
-				w.ranges[holder] = max(answer.of(holder).MaxRanges, format.DefaultRanges)
-			}
-		}
-		fits = fits && w.sent[holder] <= w.ranges[holder]
-	}
-	return fits
-}
-
 // A Submitted is what [Client.Submit] would have returned for one transaction.
 type Submitted struct {
 	Receipt *Receipt
@@ -85,7 +52,7 @@ type Submitted struct {
 
 // SubmitAll is [Client.Submit] for many transactions, which share signatures if the network allows. They are
 // independent, and run in any order. It returns what became of each, and all their errors joined. One account's
-// references should rise. Only as many of those are under way at once as its row has ranges.
+// references should rise, and wait for their turn as in [Client.Submit].
 func (c *Client) SubmitAll(ctx context.Context, ts []Transaction) ([]Submitted, error) {
 	all := make([]Submitted, len(ts))
 	terms, err := c.Terms(ctx, ReadOptions{})
@@ -98,28 +65,33 @@ func (c *Client) SubmitAll(ctx context.Context, ts []Transaction) ([]Submitted, 
 	}
 	var sending errgroup.Group
 	sending.SetLimit(maxUnsettled)
-	references := wave{c, map[format.Address]int{}, map[format.Address]int{}}
-	for first := 0; first < len(ts); first += gathered {
-		group := ts[first:min(first+gathered, len(ts))]
-		if !references.add(ctx, group) {
-			_ = sending.Wait()
-			clear(references.sent)
-			references.add(ctx, group)
+	var turns []*turn // of the transactions from first on
+	for first := 0; first < len(ts); {
+		// A group takes what may go at once. If it waited for more, it could wait for a turn that only its own sending ends.
+		size := 0
+		for ; size < gathered && first+size < len(ts); size++ {
+			if size == len(turns) {
+				turns = append(turns, c.join(ts[first+size].reference()))
+			}
+			if size == 0 {
+				_ = c.awaitTurn(ctx, turns[0]) // Its submission reports that error.
+			} else if !turns[size].hasBegun() {
+				break
+			}
 		}
-		var signed []*format.Tx
-		if terms.InForce.Adopted() {
-			signed, _ = c.SignAll(group) // If one is at fault, signing each alone tells which.
+		signed := make([]*format.Tx, size)
+		if terms.InForce.Adopted() && ctx.Err() == nil {
+			together, _ := c.SignAll(ts[first : first+size]) // If one is at fault, signing each alone tells which.
+			copy(signed, together)
 		}
-		for i, t := range group {
+		for i, turn := range turns[:size] {
+			s, t := &all[first+i], ts[first+i]
 			sending.Go(func() error {
-				if s := &all[first+i]; signed == nil {
-					s.Receipt, s.Err = c.submit(ctx, t, nil)
-				} else {
-					s.Receipt, s.Err = c.submit(ctx, t, signed[i])
-				}
+				s.Receipt, s.Err = c.inTurn(ctx, turn, func() (*Receipt, error) { return c.submit(ctx, t, signed[i]) })
 				return nil
 			})
 		}
+		first, turns = first+size, turns[size:]
 	}
 	_ = sending.Wait() // Each has its own error.
 	var errs []error

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,7 +28,14 @@ type ReferenceFate struct {
 	Use            format.Use
 	Agreement      Agreement
 	Oldest, Height format.Height
+	// UnpaidSince is set for a number that is forgotten and has no Entry, if over a third of the power says that no transaction
+	// with it has applied at this height or a later one, and that none waits. None ever can, so a payment
+	// that was first sent after that height needs a new number. See also [ReferenceFate.NeverPaid].
+	UnpaidSince format.Height
 }
+
+// NeverPaid reports whether the number is forgotten without having paid anything, so that its payment needs a new one.
+func (f *ReferenceFate) NeverPaid() bool { return f.UnpaidSince == 1 }
 
 // Reference finds what has become of a reference. Sending it again is always safe, whatever this says.
 func (c *Client) Reference(ctx context.Context, account format.Address, reference uint64, o ReadOptions) (_ *ReferenceFate, err error) {
@@ -37,19 +45,31 @@ func (c *Client) Reference(ctx context.Context, account format.Address, referenc
 		}
 	}
 	fate := &ReferenceFate{Height: c.newReading(o).least}
-	use := func(row format.Row) format.Use {
-		if reference == 0 {
-			return format.Unused
-		}
-		return row.Use(reference)
+	type gist struct {
+		use     format.Use
+		settled bool
 	}
-	answer, agreement, err := agreeOnRow(ctx, c, account, o, use)
-	fate.Use, fate.Agreement = use(answer.of(account)), agreement
-	if err == nil && fate.Use != format.Unused {
-		err = c.findUse(ctx, format.Subject{Account: account, Reference: reference}, o, fate)
+	gistOf := func(a rowAnswer) gist {
+		if reference == 0 {
+			return gist{use: format.Unused}
+		}
+		return gist{a.of(account).Use(reference), a.settled}
+	}
+	subject := format.Subject{Account: account, Reference: reference}
+	answer, agreement, err := agreeOnAccount(ctx, c, subject, o, gistOf)
+	fate.Use, fate.Agreement = gistOf(answer).use, agreement
+	var found search
+	if o.MinHeight = max(o.MinHeight, answer.height); err == nil && fate.Use != format.Unused {
+		found, err = c.findUse(ctx, subject, o)
+		fate.Entry, fate.Oldest = found.entry, found.oldest
 	}
 	if err == nil && fate.Use != format.Unused && fate.Entry == nil {
 		err = c.findRejection(ctx, account, reference, o, fate)
+	}
+	if fate.Entry != nil {
+		fate.Use = format.Used
+	} else if fate.Use == format.Forgotten && answer.settled && agreement == OfAThird {
+		fate.UnpaidSince = found.absentSince
 	}
 	if err != nil {
 		return nil, err
@@ -57,48 +77,75 @@ func (c *Client) Reference(ctx context.Context, account format.Address, referenc
 	return fate, nil
 }
 
+// A search is what the endpoints have shown of a subject's newest entry.
+type search struct {
+	entry *Entry
+	// oldest is the first height that any of them has searched from without a gap.
+	oldest format.Height
+	// absentSince is the first from which over a third of the power has, in vain. It is zero if too few have answered.
+	absentSince format.Height
+}
+
 // findUse looks for the entry of a reference at one endpoint after another. That one lacks it says nothing of the others.
-func (c *Client) findUse(ctx context.Context, subject format.Subject, o ReadOptions, fate *ReferenceFate) error {
+func (c *Client) findUse(ctx context.Context, subject format.Subject, o ReadOptions) (found search, _ error) {
 	asking, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	var cursors sync.Map // by endpoint, so that a search which runs out of time goes on where it was
+	var lastPages sync.Map // by endpoint, so that a search which runs out of time goes on where it was
 	var unconfirmed atomic.Pointer[error]
-	heard := false
+	var heard []reply[*HistoryPage]
 	err := gather(asking, c, o, func(ctx context.Context, l *link) (*HistoryPage, error) {
 		for {
-			cursor, _ := cursors.LoadOrStore(l, format.Cursor{})
-			q := HistoryQuery{Subject: subject, Cursor: cursor.(format.Cursor), NewestFirst: true, Limit: 1}
+			stored, _ := lastPages.LoadOrStore(l, new(HistoryPage))
+			last := stored.(*HistoryPage)
+			q := HistoryQuery{Subject: subject, Cursor: last.Next, NewestFirst: true, Limit: 1}
 			page, err := c.askHistory(q, false, o)(ctx, l)
 			if errors.Is(err, errUnconfirmed) {
 				unconfirmed.Store(&err)
 			}
-			if err != nil || page.Done || len(page.Entries) > 0 {
-				return page, err
+			if err != nil {
+				return nil, err
 			}
-			cursors.Store(l, page.Next)
+			page.Oldest = max(page.Oldest, last.Oldest, 1) // It may have filled a gap that the search has passed.
+			if page.Done || len(page.Entries) > 0 {
+				return page, nil
+			}
+			lastPages.Store(l, page)
 		}
 	}, func(r reply[*HistoryPage]) bool {
 		if r.err != nil {
 			return false
 		}
-		if !heard && !c.isOwedAThird() {
+		if len(heard) == 0 && !c.isOwedAThird() {
 			time.AfterFunc(searchPatience, giveUp)
 		}
-		if !heard || r.result.Oldest < fate.Oldest {
-			heard, fate.Oldest = true, r.result.Oldest
+		if heard = append(heard, r); len(r.result.Entries) > 0 {
+			found.entry = &r.result.Entries[0]
 		}
-		if len(r.result.Entries) > 0 {
-			fate.Entry, fate.Use = &r.result.Entries[0], format.Used
-		}
-		return fate.Entry != nil
+		return found.entry != nil || c.absentSince(heard) == 1
 	})
-	if why := unconfirmed.Load(); why != nil && fate.Entry == nil {
-		return fmt.Errorf("%w: %w", ErrGaveUp, *why)
+	if len(heard) > 0 {
+		found.absentSince = c.absentSince(heard)
+		found.oldest = heard[0].result.Oldest
 	}
-	if fate.Entry != nil || heard && ctx.Err() == nil {
-		return nil
+	if why := unconfirmed.Load(); why != nil && found.entry == nil {
+		return found, fmt.Errorf("%w: %w", ErrGaveUp, *why)
 	}
-	return cmp.Or(err, ErrGaveUp)
+	if found.entry != nil || len(heard) > 0 && ctx.Err() == nil {
+		return found, nil
+	}
+	return found, cmp.Or(err, ErrGaveUp)
+}
+
+// absentSince sorts the last pages of some searches by their oldest height, and returns the first that over a third of the power has, or zero.
+func (c *Client) absentSince(heard []reply[*HistoryPage]) format.Height {
+	slices.SortFunc(heard, func(a, b reply[*HistoryPage]) int { return cmp.Compare(a.result.Oldest, b.result.Oldest) })
+	var witnesses testimony
+	for _, r := range heard {
+		if witnesses.add(c.router, r.endpoint); witnesses.convincing(c.router) {
+			return r.result.Oldest
+		}
+	}
+	return 0
 }
 
 // findRejection looks for a transaction that used a reference, and was then rejected with a code that ordering gives too.
@@ -120,7 +167,7 @@ func (c *Client) findRejection(ctx context.Context, account format.Address, refe
 				ran = err == nil && details.Ordered > 0
 			}
 			if ran && c.checkDated(ctx, format.Subject{Account: account, Reference: reference}, []Entry{e}) == nil {
-				fate.Entry, fate.Use = &e, format.Used
+				fate.Entry = &e
 				return nil
 			}
 		}

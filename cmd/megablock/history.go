@@ -173,8 +173,8 @@ func (c *cli) referenceCommand() *cobra.Command {
 	return c.asks(&cobra.Command{
 		Use:   "reference @ACCOUNT NUMBER",
 		Short: "Find out what has become of a reference",
-		Long: `It exits with status 0 if a transaction with that reference applied, 1 if one was rejected, 64 for a mistake in the command, and 3 otherwise.
-To send the same reference again is always safe. Only after a rejection does a payment need a new number.`,
+		Long: `It exits with status 0 if a transaction with that reference applied, 1 if one was rejected or the account has forgotten the number unpaid, 64 for a mistake in the command, and 3 otherwise.
+To send the same reference again is always safe. Only after status 1 does a payment need a new number.`,
 		Args: cobra.ExactArgs(2),
 	}, func(ctx context.Context, s *session, args []string) (view, error) {
 		account, err := s.accounts.readAccount(args[0])
@@ -194,21 +194,43 @@ To send the same reference again is always safe. Only after a rejection does a p
 			return receipt, receipt.verdict()
 		}
 		v := referenceView{Status: fate.Use.String(), Height: fate.Height, Agreed: fate.Agreement == client.OfAThird, Advice: "send it with this same reference, which cannot pay twice"}
-		if fate.Use != format.Unused {
+		switch v.UnpaidSince = fate.UnpaidSince; {
+		case fate.NeverPaid():
+			v.Advice = "pay with a new reference: " + countUpAdvice
+			return v, withStatus(exitFailure, errNeverPaid)
+		case fate.UnpaidSince > 0:
+			v.Advice = s.unpaidSinceAdvice(ctx, fate.UnpaidSince)
+			return v, withStatus(exitUnknown, errors.New("the validators no longer keep the heights that would show an earlier payment"))
+		case fate.Use != format.Unused:
 			v.Advice = fmt.Sprintf("no application has run it since height %d. Ask again, or ask an archive with --node", fate.Oldest)
 		}
 		return v, withStatus(exitUnknown, errNoNewReference)
 	})
 }
 
-var errNoNewReference = errors.New("there is no receipt, so do not send it with another reference")
+var (
+	errNoNewReference = errors.New("there is no receipt, so do not send it with another reference")
+	errNeverPaid      = errors.New("nothing has been paid with that reference, and the account can no longer use it")
+)
+
+const countUpAdvice = "take the next above the highest that 'megablock account' shows, and count up without gaps"
+
+// unpaidSinceAdvice tells the payer of a forgotten reference how to decide by the time of its first sending.
+func (s *session) unpaidSinceAdvice(ctx context.Context, since format.Height) string {
+	when := fmt.Sprintf("height %d", since)
+	if c, err := s.Roots(ctx, client.ReadOptions{Height: since}); err == nil {
+		when = fmt.Sprintf("%s (%s)", time.UnixMilli(c.Manifest.Time).UTC().Format(time.RFC3339), when)
+	}
+	return fmt.Sprintf("it has paid nothing since %s, and never will. If you first sent it after that, pay with a new reference: %s. Otherwise ask an archive with --node", when, countUpAdvice)
+}
 
 type referenceView struct {
-	Status   string        `json:"status"`
-	Height   format.Height `json:"height"`
-	Agreed   bool          `json:"agreed"` // by over a third of the power
-	Advice   string        `json:"advice"`
-	Verified *proofView    `json:"verified"` // always nil
+	Status      string        `json:"status"`
+	Height      format.Height `json:"height"`
+	UnpaidSince format.Height `json:"unpaid_since,omitempty"`
+	Agreed      bool          `json:"agreed"` // by over a third of the power
+	Advice      string        `json:"advice"`
+	Verified    *proofView    `json:"verified"` // always nil
 }
 
 func (v referenceView) writeText(w io.Writer) {

@@ -98,6 +98,12 @@ func (s *session) conclude(ctx context.Context, r *client.Receipt, v receiptView
 		return v, v.verdict()
 	}
 	fate, err := s.Reference(ctx, holder, reference, client.ReadOptions{})
+	if err == nil && fate.NeverPaid() {
+		return v, withStatus(exitFailure, fmt.Errorf("%s\n%w\nPay with a new reference: %s", v.outcomeText(), errNeverPaid, countUpAdvice))
+	}
+	if err == nil && fate.UnpaidSince > 0 {
+		return v, withStatus(exitUnknown, fmt.Errorf("this copy changed nothing: %s\nAs for its reference, %s", v.outcomeText(), s.unpaidSinceAdvice(ctx, fate.UnpaidSince)))
+	}
 	if err != nil || fate.Entry == nil {
 		advice := "Another copy may apply, or may have: " + referenceAdvice(holder, reference)
 		if until := v.tx.Sections().NotAfter; until > r.Certificate.Manifest.Time {

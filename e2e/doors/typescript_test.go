@@ -13,7 +13,6 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/keyfile"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/node/config"
 )
 
@@ -84,13 +83,12 @@ func TestTypeScriptSealsAndQueuesOnlyAsAsked(t *testing.T) {
 func TestTypeScriptKeepsTheTurnOfAReferenceThatMayStillSettle(t *testing.T) {
 	TakeSlot(t)
 	needTypeScript(t)
-	bug := knownbug.Expect(t, "TypeScript gives away the turn of a reference whose submit has ended unsettled")
 	output, err := exec.CommandContext(t.Context(), "node", typescript+"/dist/test/overtaking.js").Output()
 	Check(t, err)
 	overtaking, err := strconv.Atoi(strings.TrimSpace(string(output)))
 	Check(t, err)
 	if overtaking >= format.DefaultRanges {
-		bug.Errorf("%d later references went ahead of it", overtaking)
+		t.Errorf("%d later references went ahead of it", overtaking)
 	}
 }
 

@@ -79,10 +79,18 @@ func (s *Server) GetAccount(ctx context.Context, request *connect.Request[apiv1.
 	if err := s.awaitOwnState(ctx, request.Msg.GetMinHeight()); err != nil {
 		return nil, err
 	}
-	row, height := s.executor.Row(account)
-	response := &apiv1.GetAccountResponse{Height: uint64(height)}
-	if row != nil {
+	standing := s.executor.Standing(format.Subject{Account: account, Reference: request.Msg.GetReference()})
+	response := &apiv1.GetAccountResponse{Height: uint64(standing.Height)}
+	if row := standing.Row; row != nil {
 		response.Row, response.Credit, response.Rate, response.Quota = row.Append(nil), row.Credit, row.Rate, row.Quota
+	}
+	if standing.IsForgotten() {
+		release, err := s.work(ctx, following) // It reads the whole backlog.
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		response.Settled = standing.IsSettled()
 	}
 	return connect.NewResponse(response), nil
 }

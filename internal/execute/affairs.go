@@ -5,11 +5,11 @@ import (
 	"tidewater.example/megablock/internal/rules/order"
 )
 
-// Row returns an account's row after the newest height, or nil if it has none, and that height.
-func (x *Executor) Row(account format.Address) (*format.Row, format.Height) {
+// Standing returns what the newest height says of an account, and of one of its references.
+func (x *Executor) Standing(subject format.Subject) order.Standing {
 	x.stateMu.RLock()
 	defer x.stateMu.RUnlock()
-	return x.state.Row(account), x.state.Height()
+	return x.state.Standing(subject)
 }
 
 // Agenda returns the operators' votes after the newest height.

@@ -1,20 +1,21 @@
 import { shelf } from "#platform";
-import { Lapsed, proven, Refused, Unanswered, wellFormed } from "./errors.js";
+import { Lapsed, proven, Refused, Unanswered, Unpaid, Unsettled, wellFormed } from "./errors.js";
 import { empty, equal, hash, hex, unhex, utf8 } from "./format/bytes.js";
 import type { Charter, Genesis } from "./format/genesis.js";
 import { chargeOf, openingsOf, priceOf, rowsNeeded } from "./format/price.js";
+import { nodePart } from "./format/results.js";
 import { hasUsed } from "./format/row.js";
 import { type Body, decodeTransaction, expiryOf, type SignedTransaction } from "./format/transaction.js";
 import type { Address } from "./format/values.js";
 import { callMs, Chain } from "./net/chain.js";
 import { type Fate, Fates } from "./net/fates.js";
-import { completePage, findNewest, type Page, type Paging, readPage } from "./net/histories.js";
+import { completePage, findAbsence, findNewest, type Page, type Paging, readPage } from "./net/histories.js";
 import type { Access, Endpoint, Node } from "./net/node.js";
 import { type Hearsay, leads, poll } from "./net/poll.js";
 import { type Limits, NotYet, Router } from "./net/router.js";
 import { Sender } from "./net/sender.js";
-import { after, sleep } from "./net/timers.js";
-import { testRow } from "./net/witnesses.js";
+import { after, idle, sleep } from "./net/timers.js";
+import { testAccount, testRow } from "./net/witnesses.js";
 import { ReferenceTurns, SharedSigning } from "./queues.js";
 import type { Query, Row, Schema } from "./schema.js";
 import { bodyFor, draft, signTogether, type Transaction } from "./signing.js";
@@ -36,6 +37,8 @@ const mostKeys = 256;
 const mostKeyBytes = 16 << 10;
 /** A node waits this long for a history's next entry. */
 const historyWaitMs = 2000;
+/** So many block intervals lie between two looks at a transaction that its caller has given up. */
+const watchHeights = 4;
 
 export interface Config extends Access {
   genesis: Genesis;
@@ -65,6 +68,8 @@ function limitsFrom({ timeoutMs = readMs, signal }: Limits): () => Limits {
   return () => ({ signal, timeoutMs: Math.max(1, Math.ceil(deadline - performance.now())) });
 }
 
+const notSentWithin = (timeoutMs: number) => new Unanswered(`the transaction was not sent within ${timeoutMs} ms`);
+
 /** A client of one network. It believes the genesis, and what it can verify from there. */
 export class Client {
   readonly genesis: Genesis;
@@ -74,6 +79,7 @@ export class Client {
   readonly #sender: Sender;
   readonly #signing = new SharedSigning();
   readonly #references = new ReferenceTurns();
+  readonly #life = new AbortController();
 
   constructor({ genesis, endpoints, ...access }: Config) {
     this.genesis = genesis;
@@ -156,7 +162,10 @@ export class Client {
 
   /** Sends signed bytes until they have a receipt. It is safe to repeat, and throws `Lapsed` or `Unsettled`. */
   async send(bytes: Uint8Array, { timeoutMs = submitMs, signal }: Limits = {}): Promise<Receipt> {
-    return this.#sender.send(decodeTransaction(bytes), timeoutMs, signal);
+    const [transaction, left] = [decodeTransaction(bytes), limitsFrom({ timeoutMs })];
+    const { parties, sender, reference } = transaction.body;
+    return this.#inTurn(parties.at(0)?.account ?? sender, reference, { timeoutMs, signal }, () => this.#sender.send(transaction, left().timeoutMs ?? 0, signal))
+      .catch((error: unknown) => Promise.reject(error instanceof Lapsed || error instanceof Unsettled ? error : new Unsettled(transaction.id, bytes, error))); // They may have been sent before.
   }
 
   /**
@@ -166,11 +175,10 @@ export class Client {
   async submit(transaction: Transaction, { timeoutMs = submitMs, signal, onSigned }: SubmitOptions = {}): Promise<Receipt> {
     const deadline = performance.now() + timeoutMs;
     const left = () => Math.max(0, Math.ceil(deadline - performance.now()));
-    const late = () => new Unanswered(`the transaction was not sent within ${timeoutMs} ms`);
     const settle = async () => {
       for (let signings = 1; ; signings++) {
         const signed = await this.sign(transaction, { timeoutMs: left(), signal });
-        if (left() === 0) throw late();
+        if (left() === 0) throw notSentWithin(timeoutMs);
         await onSigned?.(signed);
         try {
           const receipt = await this.#sender.send(signed, left(), signal);
@@ -185,15 +193,36 @@ export class Client {
     };
     const { reference, legs } = "proposal" in transaction ? transaction.proposal.body : transaction;
     const holder = "proposal" in transaction ? transaction.proposal.body.parties[0] : legs[0]?.party;
+    return this.#inTurn(holder?.account ?? transaction.key.address, reference, { timeoutMs, signal }, settle);
+  }
+
+  /** Sends a reference once too few can overtake it to make it stale. Its turn lasts for as long as it may settle. */
+  async #inTurn(account: Address, reference: bigint | undefined, { timeoutMs = submitMs, signal }: Limits, settle: () => Promise<Receipt>): Promise<Receipt> {
     if (!reference) return settle();
     const waiting = new AbortController();
-    const [cancel, stop] = [after(timeoutMs, () => waiting.abort(late())), () => waiting.abort(signal?.reason)];
+    const [cancel, stop] = [after(timeoutMs, () => waiting.abort(notSentWithin(timeoutMs))), () => waiting.abort(signal?.reason)];
     signal?.addEventListener("abort", stop);
     if (signal?.aborted) stop();
-    return this.#references.take((holder?.account ?? transaction.key.address).hex, waiting.signal, settle).finally(() => {
+    return this.#references.take(account.hex, reference, waiting.signal, async (turn) => {
+      const receipt = await settle().catch((error: unknown) => {
+        if (error instanceof Unsettled) turn.keep((isAwaited) => this.#outlast(error.id, isAwaited));
+        throw error;
+      });
+      if (receipt.outcome.status === "applied" || receipt.part !== nodePart || receipt.outcome.code === "duplicate") turn.used();
+      return receipt;
+    }).finally(() => {
       cancel();
       signal?.removeEventListener("abort", stop);
     });
+  }
+
+  /** Resolves once a transaction that was given up has a receipt or has expired. It sends nothing again, and asks only while others wait. */
+  async #outlast(id: string, isAwaited: () => boolean): Promise<void> {
+    const { signal } = this.#life;
+    while (this.height < expiryOf(id) && (await idle(watchHeights * this.#chain.intervalMs, signal))) {
+      const fate = isAwaited() ? await this.receipt(id, { signal }).catch(() => "unknown") : "unknown";
+      if (fate === "lapsed" || typeof fate !== "string") return;
+    }
   }
 
   /** What has become of a transaction. Only a receipt and `lapsed` are proven. */
@@ -333,7 +362,10 @@ export class Client {
     }
   }
 
-  /** The transaction that used a reference of an account. That there is none is the word of over a third of the power, and one that is used but not found throws `Unanswered`. */
+  /**
+   * The transaction that used a reference of an account. That there is none is the word of over a third of the power,
+   * and one that is used but not found throws `Unanswered`. That is an `Unpaid` if the account has forgotten the number, and it has paid nothing in the heights that the nodes keep.
+   */
   async reference(account: Address, reference: bigint, limits: Limits = {}): Promise<Entry | undefined> {
     wellFormed(reference > 0n, "a reference is not zero");
     await this.#refresh(limits);
@@ -341,8 +373,15 @@ export class Client {
     const found = await find(false);
     if (found || !(await this.#persist((signal) => testRow(this.#chain, account, (row) => hasUsed(row, reference), signal), limits))) return found;
     await this.sync(limits); // It may just have been used.
-    return (await find(true)) ?? (await this.#findRejection(account, reference, limits))
-      ?? Promise.reject(new Unanswered(`reference ${reference} is used or forgotten, and no endpoint shows its transaction: ask again, or ask an archive`));
+    const used = (await find(true)) ?? (await this.#findRejection(account, reference, limits));
+    if (used) return used;
+    const subject = { account, reference };
+    if (this.#chain.router.isOwedAThird && await this.#persist((signal) => testAccount(this.#chain, subject, (reply) => reply.settled, signal), limits)) {
+      const { entry, since } = await this.#persist((signal) => findAbsence(this.#chain, subject, signal), limits);
+      if (entry) return entry;
+      if (since) throw new Unpaid(reference, since);
+    }
+    throw new Unanswered(`reference ${reference} is used or forgotten, and no endpoint shows its transaction: ask again, or ask an archive`);
   }
 
   /** Before charter format 3, only the account's history has what a node leg or a leg of a bundle has rejected with a code of ordering. */
@@ -360,6 +399,7 @@ export class Client {
 
   /** Ends all calls and connections. */
   close(): void {
+    this.#life.abort();
     this.#chain.router.close();
     this.#sender.close();
   }

@@ -27,6 +27,18 @@ export class Unanswered extends Error {
   override name = "Unanswered";
 }
 
+/**
+ * The account has forgotten a reference, which can never pay now. Over a third of the power says that it has paid nothing from the height `since` on.
+ * If that is 1, or the payment was first sent after it, pay with a new reference.
+ */
+export class Unpaid extends Unanswered {
+  override name = "Unpaid";
+
+  constructor(reference: bigint, readonly since: number) {
+    super(`reference ${reference} is forgotten, and has paid nothing since height ${since}: if it was first sent after that, pay with a new one`);
+  }
+}
+
 /** A transaction was sent, and may yet settle, even if the cause is a refusal. Send the same bytes again, or ask for its receipt: do not sign anew. */
 export class Unsettled extends Error {
   override name = "Unsettled";

@@ -27,33 +27,80 @@ export class SharedSigning {
 /** An account remembers this many ranges of references. If as many overtake one, that could become stale. */
 const ranges = 16;
 
-/** An account's work, numbered as it came. All before the oldest has ended. */
+/** The right to send one reference. All calls with that reference share it, so that a retry never waits for its first try. */
+interface Turn {
+  reference: bigint;
+  begun: PromiseLike<void>;
+  begin: () => void;
+  /** The calls, and the signings that were given up and may yet be ordered. */
+  holders: number;
+  /** A receipt has shown that the reference is used. */
+  used: boolean;
+}
+
 interface Line {
-  oldest: number;
-  next: number;
-  unended: Map<number, () => void>;
+  /** In the order in which they began, from the oldest that has not ended. */
+  begun: Turn[];
+  /** By falling reference. */
+  waiting: Turn[];
+  open: Map<bigint, Turn>;
+}
+
+/** What some work can say of its reference. */
+export interface Holding {
+  /** Keeps the turn beyond the work's end, until a promise settles. `isAwaited` says whether others wait for it. */
+  keep: (until: (isAwaited: () => boolean) => Promise<unknown>) => void;
+  /** Ends the turn for all who hold it. */
+  used: () => void;
 }
 
 export class ReferenceTurns {
   readonly #accounts = new Map<string, Line>();
 
-  /** Does some work once the account's oldest that has not ended is fewer than 16 places before it, unless the signal comes first. */
-  async take<T>(account: string, signal: AbortSignal, work: () => Promise<T>): Promise<T> {
+  /** Does some work once the account's oldest turn that has not ended is fewer than 16 places before it, unless the signal comes first. Those that wait go lowest first. */
+  async take<T>(account: string, reference: bigint, signal: AbortSignal, work: (holding: Holding) => Promise<T>): Promise<T> {
     signal.throwIfAborted();
-    const line: Line = this.#accounts.get(account) ?? { oldest: 0, next: 0, unended: new Map() };
+    const line: Line = this.#accounts.get(account) ?? { begun: [], waiting: [], open: new Map() };
     this.#accounts.set(account, line);
-    const place = line.next++;
+    const turn = line.open.get(reference) ?? enqueue(line, reference);
+    const count = (holders: number) => {
+      turn.holders += holders;
+      this.#advance(account, line, turn);
+    };
+    count(1);
     try {
       await new Promise<void>((go, leave) => {
-        line.unended.set(place, go);
-        if (place < line.oldest + ranges) go();
-        else signal.addEventListener("abort", () => leave(signal.reason));
+        void turn.begun.then(go);
+        signal.addEventListener("abort", () => leave(signal.reason));
       });
-      return await work();
+      return await work({
+        keep: (until) => (count(1), void until(() => line.begun[0] === turn && line.waiting.length > 0).catch(() => {}).finally(() => count(-1))),
+        used: () => (turn.used = true),
+      });
     } finally {
-      line.unended.delete(place);
-      while (line.oldest < line.next && !line.unended.has(line.oldest)) line.unended.get(line.oldest++ + ranges)?.();
-      if (line.unended.size === 0) this.#accounts.delete(account);
+      count(-1);
     }
   }
+
+  #advance(account: string, line: Line, changed: Turn): void {
+    const hasEnded = (turn: Turn) => turn.used || turn.holders === 0;
+    if (hasEnded(changed) && line.open.get(changed.reference) === changed) line.open.delete(changed.reference);
+    while (line.begun.length > 0 && hasEnded(line.begun[0])) line.begun.shift();
+    for (let next; line.begun.length < ranges && (next = line.waiting.pop()); ) {
+      if (hasEnded(next)) continue;
+      line.begun.push(next);
+      next.begin();
+    }
+    if (line.begun.length === 0 && this.#accounts.get(account) === line) this.#accounts.delete(account);
+  }
+}
+
+function enqueue(line: Line, reference: bigint): Turn {
+  let begin = () => {};
+  const begun = new Promise<void>((resolve) => (begin = resolve));
+  const turn = { reference, begun, begin, holders: 0, used: false };
+  const lower = line.waiting.findIndex((other) => other.reference < reference);
+  line.waiting.splice(lower < 0 ? line.waiting.length : lower, 0, turn);
+  line.open.set(reference, turn);
+  return turn;
 }

@@ -9,7 +9,7 @@ import { setImmediate as idle } from "node:timers/promises";
 import { actingFor, Address, Client, Key, leg, parseGenesis, Policy, Proposal, Unanswered } from "../src/index.js";
 import { Chain } from "../src/net/chain.js";
 import { Router } from "../src/net/router.js";
-import { ReferenceTurns } from "../src/queues.js";
+import { type Holding, ReferenceTurns } from "../src/queues.js";
 import { draft } from "../src/signing.js";
 import { Verifier } from "../src/verify/verifier.js";
 
@@ -26,12 +26,25 @@ test("whoever sends a proposal seals nothing by that", async () => {
 test("fewer references overtake a slow one than an account has ranges", async () => {
   const [turns, { signal }] = [new ReferenceTurns(), new AbortController()];
   let [overtaken, settle] = [0, () => {}];
-  const slow = turns.take("a", signal, () => new Promise<void>((resolve) => (settle = resolve)));
-  const later = Array.from({ length: 100 }, () => turns.take("a", new AbortController().signal, async () => overtaken++));
+  const slow = turns.take("a", 1n, signal, () => new Promise<void>((resolve) => (settle = resolve)));
+  const later = Array.from({ length: 100 }, (_, i) => turns.take("a", BigInt(i + 2), new AbortController().signal, async () => overtaken++));
   await idle();
   assert.equal(overtaken, 15);
   settle();
   await Promise.all([slow, ...later]);
+});
+
+test("references that wait go lowest first, and a retry shares the turn that its first try has kept", async () => {
+  const [turns, sent] = [new ReferenceTurns(), [] as number[]];
+  const take = (reference: number, work: (turn: Holding) => void = () => {}) =>
+    turns.take("a", BigInt(reference), new AbortController().signal, async (turn) => (sent.push(reference), work(turn)));
+  await take(1, (turn) => turn.keep(() => new Promise(() => {})));
+  for (let reference = 2; reference <= 16; reference++) await take(reference);
+  const waiting = [19, 17, 18].map((reference) => take(reference));
+  await idle();
+  assert.equal(sent.length, 16);
+  await Promise.all([take(1, (turn) => turn.used()), ...waiting]);
+  assert.deepEqual(sent.slice(16), [1, 17, 18, 19]);
 });
 
 test("a reference waits for its turn no longer than its timeout or its signal", async () => {

@@ -19,10 +19,10 @@ func (c *Chain) AdoptPrograms(programs []order.Program, validators ...int) forma
 	return c.Commit(Plan{})
 }
 
-func (x executor) Row(account format.Address) (*format.Row, format.Height) {
+func (x executor) Standing(subject format.Subject) order.Standing {
 	x.chain.mu.RLock()
 	defer x.chain.mu.RUnlock()
-	return x.chain.state.Row(account), x.chain.state.Height()
+	return x.chain.state.Standing(subject)
 }
 
 func (x executor) Agenda() order.Agenda {

@@ -84,14 +84,33 @@ export function findNewest(chain: Chain, subject: Subject, awaitsAll: boolean, s
     let cause: unknown;
     const isDenied = () => lacking.size === nodes.length || (router.includesHonest(lacking) && followers.every((follower) => lacking.has(follower)));
     const search = async (node: Node) => {
-      for (let page: Page | undefined; !page?.done; ) {
-        page = await readPage(chain, node, subject, { cursor: page?.next, newestFirst: true, limit: 1 }, signal, callMs);
-        if (page.entries.length > 0) return resolve(page.entries[0]);
-      }
+      const { entry } = await searchNode(chain, node, subject, signal);
+      if (entry) return resolve(entry);
       lacking.add(node);
       if (!awaitsAll && isDenied()) resolve(undefined);
     };
     void Promise.all(nodes.map((node) => search(node).catch((error: unknown) => signal.aborted || router.blame(node, (cause = explain(error))))))
       .then(() => (isDenied() ? resolve(undefined) : reject(new Unanswered(`only ${lacking.size} of ${nodes.length} nodes say that there is none: ${String(cause)}`, { cause }))));
   });
+}
+
+/** A subject's newest entry at one node, or else the height from which that has searched without a gap. */
+async function searchNode(chain: Chain, node: Node, subject: Subject, signal: AbortSignal): Promise<{ entry?: Entry; since: number }> {
+  for (let page: Page | undefined, since = 1; ; ) {
+    page = await readPage(chain, node, subject, { cursor: page?.next, newestFirst: true, limit: 1 }, signal, callMs);
+    since = Math.max(since, page.oldestHeight); // It may have filled a gap that the search has passed.
+    if (page.done || page.entries.length > 0) return { entry: page.entries.at(0), since };
+  }
+}
+
+/** A subject's newest entry, or else the first height from which over a third of the power has searched in vain, if so many answer. */
+export function findAbsence(chain: Chain, subject: Subject, signal: AbortSignal): Promise<{ entry?: Entry; since?: number }> {
+  const heard: { node: Node; since: number }[] = [];
+  const agreed = () => heard.sort((a, b) => a.since - b.since).find((_, i) => chain.router.includesHonest(heard.slice(0, i + 1).map(({ node }) => node)))?.since;
+  return new Promise((resolve) => void Promise.allSettled(chain.router.nodes.map(async (node) => {
+    const { entry, since } = await searchNode(chain, node, subject, signal);
+    if (entry) return resolve({ entry });
+    heard.push({ node, since });
+    if (agreed() === 1) resolve({ since: 1 });
+  })).then(() => resolve({ since: agreed() })));
 }

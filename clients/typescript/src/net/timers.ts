@@ -19,3 +19,8 @@ export const sleep = (ms: number, signal?: AbortSignal): Promise<boolean> => new
   const cancel = after(signal?.aborted ? 0 : ms, wake);
   signal?.addEventListener("abort", wake);
 });
+
+/** Resolves after a short time, with whether the signal has yet to come. It keeps no process of Node.js alive. */
+export const idle = (ms: number, signal: AbortSignal): Promise<boolean> => new Promise((resolve) => {
+  (setTimeout(() => resolve(!signal.aborted), ms) as { unref?: () => void }).unref?.();
+});

@@ -1,6 +1,7 @@
 // Has further nodes confirm what has no proof.
 import { Refused, Unanswered } from "../errors.js";
 import type { Address } from "../format/values.js";
+import type { GetAccountResponse } from "../gen/megablock/api/v1/charter_pb.js";
 import { callMs, type Chain } from "./chain.js";
 import { explain, type Node } from "./node.js";
 import type { Router } from "./router.js";
@@ -40,12 +41,21 @@ export function vouch(router: Router, source: Node, ask: (node: Node) => Promise
   }).finally(() => clearInterval(hedging));
 }
 
-/** Whether an account's encoded row, which is empty if it has none, passes a test: by the word of over a third of the power, or of all that answer if the endpoints hold too little. */
-export function testRow({ router, verifier }: Chain, account: Address, test: (row: Uint8Array) => boolean, signal: AbortSignal): Promise<boolean> {
+/** Whether an account's encoded row, which is empty if it has none, passes a test. */
+export const testRow = (chain: Chain, account: Address, test: (row: Uint8Array) => boolean, signal: AbortSignal): Promise<boolean> =>
+  testAccount(chain, { account }, ({ row }) => test(row), signal);
+
+/**
+ * Whether what nodes say of an account passes a test: by the word of over a third of the power, or of all that answer if the endpoints hold too little.
+ * With a reference, no later read falls below the heights of their answers.
+ */
+export function testAccount(chain: Chain, { account, reference }: { account: Address; reference?: bigint }, test: (reply: GetAccountResponse) => boolean, signal: AbortSignal): Promise<boolean> {
+  const { router, verifier } = chain;
   const sides: Node[][] = [[], []];
   return new Promise((resolve, reject) => void Promise.allSettled(router.nodes.map(async (node) => {
-    const { row } = await node.api.getAccount({ account: account.hex, minHeight: BigInt(verifier.height) }, { signal, timeoutMs: callMs });
-    const side = sides[Number(test(row))];
+    const reply = await node.api.getAccount({ account: account.hex, reference, minHeight: BigInt(verifier.height) }, { signal, timeoutMs: callMs });
+    if (reference) await chain.confirm(node, Number(reply.height));
+    const side = sides[Number(test(reply))];
     side.push(node);
     if (router.includesHonest(side)) resolve(side === sides[1]);
   })).then(() => {

@@ -160,7 +160,9 @@ type GetAccountRequest struct {
 	// An address, in hexadecimal.
 	Account string `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	// As in QueryRequest.
-	MinHeight     uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MinHeight uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	// One of the account's references, to learn whether it is settled.
+	Reference     uint64 `protobuf:"varint,3,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,15 +211,26 @@ func (x *GetAccountRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *GetAccountRequest) GetReference() uint64 {
+	if x != nil {
+		return x.Reference
+	}
+	return 0
+}
+
 type GetAccountResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// The canonical row, with its quota as of the height. Empty if the account has none.
 	Row []byte `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"`
 	// Three of its fields, for callers that decode nothing.
-	Credit        uint64 `protobuf:"varint,3,opt,name=credit,proto3" json:"credit,omitempty"`
-	Rate          uint64 `protobuf:"varint,4,opt,name=rate,proto3" json:"rate,omitempty"`
-	Quota         uint64 `protobuf:"varint,5,opt,name=quota,proto3" json:"quota,omitempty"`
+	Credit uint64 `protobuf:"varint,3,opt,name=credit,proto3" json:"credit,omitempty"`
+	Rate   uint64 `protobuf:"varint,4,opt,name=rate,proto3" json:"rate,omitempty"`
+	Quota  uint64 `protobuf:"varint,5,opt,name=quota,proto3" json:"quota,omitempty"`
+	// Set only if the request names a reference that the row has forgotten: every
+	// transaction that was ordered with it has its receipt by this height. The
+	// reference's history up to there then tells whether it has paid.
+	Settled       bool `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +298,13 @@ func (x *GetAccountResponse) GetQuota() uint64 {
 		return x.Quota
 	}
 	return 0
+}
+
+func (x *GetAccountResponse) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
 }
 
 type GetVotesRequest struct {
@@ -471,17 +491,19 @@ const file_megablock_api_v1_charter_proto_rawDesc = "" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1f\n" +
 	"\vnode_hashes\x18\x04 \x01(\fR\n" +
 	"nodeHashes\x12\x12\n" +
-	"\x04head\x18\x05 \x01(\fR\x04head\"L\n" +
+	"\x04head\x18\x05 \x01(\fR\x04head\"j\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x02 \x01(\x04R\tminHeight\"\x80\x01\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\x12\x1c\n" +
+	"\treference\x18\x03 \x01(\x04R\treference\"\x9a\x01\n" +
 	"\x12GetAccountResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x10\n" +
 	"\x03row\x18\x02 \x01(\fR\x03row\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x12\n" +
 	"\x04rate\x18\x04 \x01(\x04R\x04rate\x12\x14\n" +
-	"\x05quota\x18\x05 \x01(\x04R\x05quota\"0\n" +
+	"\x05quota\x18\x05 \x01(\x04R\x05quota\x12\x18\n" +
+	"\asettled\x18\x06 \x01(\bR\asettled\"0\n" +
 	"\x0fGetVotesRequest\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x01 \x01(\x04R\tminHeight\"w\n" +

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file megablock/api/v1/charter.proto.
  */
 export const file_megablock_api_v1_charter: GenFile = /*@__PURE__*/
-  fileDesc("Ch5tZWdhYmxvY2svYXBpL3YxL2NoYXJ0ZXIucHJvdG8SEG1lZ2FibG9jay5hcGkudjEiNAoPR2V0TGlua3NSZXF1ZXN0Eg0KBWZpcnN0GAEgASgNEhIKCm1pbl9oZWlnaHQYAiABKAQiaQoQR2V0TGlua3NSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFbGlua3MYAiADKAwSEwoLY2VydGlmaWNhdGUYAyABKAwSEwoLbm9kZV9oYXNoZXMYBCABKAwSDAoEaGVhZBgFIAEoDCI4ChFHZXRBY2NvdW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgJEhIKCm1pbl9oZWlnaHQYAiABKAQiXgoSR2V0QWNjb3VudFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBILCgNyb3cYAiABKAwSDgoGY3JlZGl0GAMgASgEEgwKBHJhdGUYBCABKAQSDQoFcXVvdGEYBSABKAQiJQoPR2V0Vm90ZXNSZXF1ZXN0EhIKCm1pbl9oZWlnaHQYASABKAQiYAoQR2V0Vm90ZXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDgoGbnVtYmVyGAIgASgEEiwKBXZvdGVzGAMgAygLMh0ubWVnYWJsb2NrLmFwaS52MS5Db3VuY2lsVm90ZSJBCgtDb3VuY2lsVm90ZRIMCgRzbG90GAEgASgNEg4KBm1vdGlvbhgCIAEoCRIUCgx0aW1lX3VuaXhfbXMYAyABKANCOlo4dGlkZXdhdGVyLmV4YW1wbGUvbWVnYWJsb2NrL3Byb3RvL21lZ2FibG9jay9hcGkvdjE7YXBpdjFiBnByb3RvMw");
+  fileDesc("Ch5tZWdhYmxvY2svYXBpL3YxL2NoYXJ0ZXIucHJvdG8SEG1lZ2FibG9jay5hcGkudjEiNAoPR2V0TGlua3NSZXF1ZXN0Eg0KBWZpcnN0GAEgASgNEhIKCm1pbl9oZWlnaHQYAiABKAQiaQoQR2V0TGlua3NSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFbGlua3MYAiADKAwSEwoLY2VydGlmaWNhdGUYAyABKAwSEwoLbm9kZV9oYXNoZXMYBCABKAwSDAoEaGVhZBgFIAEoDCJLChFHZXRBY2NvdW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgJEhIKCm1pbl9oZWlnaHQYAiABKAQSEQoJcmVmZXJlbmNlGAMgASgEIm8KEkdldEFjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSCwoDcm93GAIgASgMEg4KBmNyZWRpdBgDIAEoBBIMCgRyYXRlGAQgASgEEg0KBXF1b3RhGAUgASgEEg8KB3NldHRsZWQYBiABKAgiJQoPR2V0Vm90ZXNSZXF1ZXN0EhIKCm1pbl9oZWlnaHQYASABKAQiYAoQR2V0Vm90ZXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDgoGbnVtYmVyGAIgASgEEiwKBXZvdGVzGAMgAygLMh0ubWVnYWJsb2NrLmFwaS52MS5Db3VuY2lsVm90ZSJBCgtDb3VuY2lsVm90ZRIMCgRzbG90GAEgASgNEg4KBm1vdGlvbhgCIAEoCRIUCgx0aW1lX3VuaXhfbXMYAyABKANCOlo4dGlkZXdhdGVyLmV4YW1wbGUvbWVnYWJsb2NrL3Byb3RvL21lZ2FibG9jay9hcGkvdjE7YXBpdjFiBnByb3RvMw");
 
 /**
  * @generated from message megablock.api.v1.GetLinksRequest
@@ -99,6 +99,13 @@ export type GetAccountRequest = Message<"megablock.api.v1.GetAccountRequest"> & 
    * @generated from field: uint64 min_height = 2;
    */
   minHeight: bigint;
+
+  /**
+   * One of the account's references, to learn whether it is settled.
+   *
+   * @generated from field: uint64 reference = 3;
+   */
+  reference: bigint;
 };
 
 /**
@@ -140,6 +147,15 @@ export type GetAccountResponse = Message<"megablock.api.v1.GetAccountResponse"> 
    * @generated from field: uint64 quota = 5;
    */
   quota: bigint;
+
+  /**
+   * Set only if the request names a reference that the row has forgotten: every
+   * transaction that was ordered with it has its receipt by this height. The
+   * reference's history up to there then tells whether it has paid.
+   *
+   * @generated from field: bool settled = 6;
+   */
+  settled: boolean;
 };
 
 /**

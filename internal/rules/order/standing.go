@@ -1,0 +1,27 @@
+package order
+
+import "tidewater.example/megablock/format"
+
+// A Standing is what one height says of an account, and of one of its references. It stays usable when the state moves on.
+type Standing struct {
+	Height format.Height
+	Row    *format.Row // nil if the account has none
+
+	subject format.Subject
+	backlog Backlog
+}
+
+// Standing returns that of the last height applied.
+func (s *State) Standing(subject format.Subject) Standing {
+	return Standing{Height: s.height, Row: s.Row(subject.Account), subject: subject, backlog: s.backlog}
+}
+
+// IsForgotten reports whether the reference lies below those that the row remembers, so that no later height can take it.
+func (s Standing) IsForgotten() bool {
+	return s.subject.Reference != 0 && s.Row != nil && s.Row.Use(s.subject.Reference) == format.Forgotten
+}
+
+// IsSettled reports whether every transaction that was ordered with the reference has its receipt. It reads the whole backlog.
+func (s Standing) IsSettled() bool {
+	return s.backlog.holderOf(s.subject.Account, s.subject.Reference) == nil
+}
