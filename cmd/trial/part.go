@@ -149,6 +149,7 @@ func (p *part) work(ctx context.Context, beside *errgroup.Group, progress io.Wri
 	}
 	if p.local() {
 		p.start = time.Now().Add(runUp)
+		p.record.Run.Start = p.start
 	}
 	p.timeline = schedule.New(p.workload, p.start)
 	p.log.Info("ready", "starts in", -p.timeline.Now().Round(100*time.Millisecond), "lasts", p.workload.Duration.Duration())

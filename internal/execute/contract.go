@@ -17,6 +17,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/steps"
 	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/rules/order"
@@ -60,6 +61,7 @@ type Config struct {
 	EvidenceDir string // where disagreements are written down
 	Logger      *slog.Logger
 	Metrics     prometheus.Registerer // may be nil
+	Steps       *steps.Log            // may be nil
 }
 
 // Lanes holds the data of megablocks that are not decided yet.

@@ -1,8 +1,13 @@
 package engine
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tidewater.example/megablock/internal/base/steps"
+	"tidewater.example/megablock/internal/consensus/signer"
 )
 
 type metrics struct {
@@ -11,9 +16,10 @@ type metrics struct {
 	rounds, decide, sign                 prometheus.Histogram
 	sent                                 *prometheus.HistogramVec
 	complaints                           *prometheus.CounterVec
+	steps                                *steps.Log
 }
 
-func newMetrics(registerer prometheus.Registerer) *metrics {
+func newMetrics(registerer prometheus.Registerer, log *steps.Log) *metrics {
 	const prefix = "megablock_engine_"
 	factory := promauto.With(registerer)
 	gauge := func(name, help string) prometheus.Gauge {
@@ -28,6 +34,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		})
 	}
 	return &metrics{
+		steps:         log,
 		height:        gauge("height", "The highest height that this node has decided."),
 		lastSigned:    gauge("last_signed_height", "The last height at which this validator signed."),
 		jumps:         counter("jumps_total", "Jumps over missed heights."),
@@ -44,4 +51,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		decide: histogram("decide_seconds", "Time from the arrival of a proposal to its certificate.", 0.005, 11),
 		sign:   histogram("sign_seconds", "Time to sign a statement and sync the signer's files.", 0.0005, 11),
 	}
+}
+
+var sentSteps = map[signer.Step]steps.Step{signer.Propose: steps.Proposed, signer.Prevote: steps.Prevoted, signer.Precommit: steps.Precommitted}
+
+// noteSent records that a proposal or vote for a block is leaving.
+func (m *metrics) noteSent(said signer.Statement, opened, now time.Time) {
+	m.sent.WithLabelValues(said.Step.String()).Observe(now.Sub(opened).Seconds())
+	m.steps.Note(uint64(said.Height), sentSteps[said.Step], now)
 }

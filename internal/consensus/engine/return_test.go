@@ -113,7 +113,7 @@ func TestAnEquivocationOutlastsTheLossOfItsProof(t *testing.T) {
 	r, disk := newRoster(testGenesis(1, 1)), vfs.NewMem()
 	open := func() *evidence {
 		log := slog.New(slog.DiscardHandler)
-		return must.Get(openEvidence(disk, "evidence", r.rosters, blame.New(r.genesis, log, nil), log, newMetrics(nil)))
+		return must.Get(openEvidence(disk, "evidence", r.rosters, blame.New(r.genesis, log, nil), log, newMetrics(nil, nil)))
 	}
 	check(t, durable.ReplaceFile(disk, open().path(1), []byte("{\x00")))
 	e := open()

@@ -57,19 +57,25 @@ func Inspect(pid int) (Process, bool) {
 	}, !dead
 }
 
-// CoreTime returns the time of all cores since the machine started, and the parts of it that
-// they were idle, and that the host kept from them. All are zero where that is not known.
-func CoreTime() (total, idle, stolen time.Duration) {
+// Times has the time of all cores together, and the parts of it that they were idle, ran the kernel, and
+// that the host kept from them. Disk is the part of Idle in which a thread waited for a disk.
+type Times struct{ Total, Idle, Kernel, Disk, Stolen time.Duration }
+
+// CoreTime returns the cores' times since the machine started. All are zero where they are not known.
+func CoreTime() Times {
 	stat, _ := os.ReadFile("/proc/stat")
 	return parseCoreTime(string(stat))
 }
 
-func parseCoreTime(stat string) (total, idle, stolen time.Duration) {
-	var user, nice, system, waiting, irq, softIRQ time.Duration
+func parseCoreTime(stat string) Times {
+	var user, nice, system, idle, waiting, irq, softIRQ, stolen time.Duration
 	if _, err := fmt.Sscanf(stat, "cpu %d %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &waiting, &irq, &softIRQ, &stolen); err != nil {
-		return 0, 0, 0
+		return Times{}
 	}
-	return (user + nice + system + idle + waiting + irq + softIRQ + stolen) * tick, (idle + waiting) * tick, stolen * tick
+	return Times{
+		Total: (user + nice + system + idle + waiting + irq + softIRQ + stolen) * tick,
+		Idle:  (idle + waiting) * tick, Kernel: (system + irq + softIRQ) * tick, Disk: waiting * tick, Stolen: stolen * tick,
+	}
 }
 
 // Divide gives each of so many validators cores of its own, and returns the rest.

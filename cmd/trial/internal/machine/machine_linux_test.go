@@ -142,11 +142,11 @@ func check(t *testing.T, err error) {
 }
 
 func TestCoreTimeIsReadAsTheKernelWritesIt(t *testing.T) {
-	total, idle, stolen := parseCoreTime("cpu  100 10 20 400 100 30 40 300 7 0\ncpu0 1 1 1 1 1 1 1 1 0 0\n")
-	if total != 10*time.Second || idle != 5*time.Second || stolen != 3*time.Second {
-		t.Errorf("%v in all, %v idle and %v stolen", total, idle, stolen)
+	got := parseCoreTime("cpu  100 10 20 400 100 30 40 300 7 0\ncpu0 1 1 1 1 1 1 1 1 0 0\n")
+	if want := (Times{Total: 10 * time.Second, Idle: 5 * time.Second, Kernel: 900 * time.Millisecond, Disk: time.Second, Stolen: 3 * time.Second}); got != want {
+		t.Errorf("read %+v, want %+v", got, want)
 	}
-	if total, _, _ := CoreTime(); total == 0 {
+	if CoreTime().Total == 0 {
 		t.Error("this machine's cores have had no time")
 	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/steps"
 )
 
 // A Record is what one machine saw of a run.
@@ -148,6 +149,7 @@ type Validator struct {
 	Strikes []Strike
 	Spikes  []Spike
 	Stages  []Stage
+	Steps   []steps.Times // of the heights that it applied
 	Traffic []Traffic
 	Findings
 }
@@ -170,6 +172,8 @@ type Machine struct {
 type CoreTime struct {
 	Total  time.Duration
 	Idle   time.Duration
+	Kernel time.Duration // in system calls and interrupts
+	Disk   time.Duration // the part of Idle in which a thread waited for a disk
 	Stolen time.Duration // by the host of a virtual machine, while a core had work
 	Trial  time.Duration // taken by the trial's own process: generator, checker and relays
 }

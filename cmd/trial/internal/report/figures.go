@@ -50,6 +50,7 @@ func (r *run) phase(p int) Phase {
 	f.Followers = r.followers(p, 0)
 	f.WorstP99 = Number(worstP99(cells, isTransaction, false))
 	f.Machines, f.TrialCPU = r.machines(p, all.Sent)
+	f.Steps, f.Stragglers = r.steps(p)
 	f.ProbesPerSecond = r.probeRate(p)
 	f.BytesSent, f.BytesReceived, f.PacketsSent = r.traffic(p)
 	timing := func(name string, t record.Tally) {
@@ -87,7 +88,7 @@ func (r *run) machines(p int, sent uint64) (list []Machine, trialCPU Number) {
 		}
 		t := m.Phases[p]
 		share := func(part time.Duration) Number { return ratio(float64(part), float64(t.Total)) }
-		list = append(list, Machine{Name: m.Name, Busy: share(t.Total - t.Idle - t.Stolen), Stolen: share(t.Stolen)})
+		list = append(list, Machine{Name: m.Name, Busy: share(t.Total - t.Idle - t.Stolen), Kernel: share(t.Kernel), Disk: share(t.Disk), Stolen: share(t.Stolen)})
 		if m.Sends {
 			trial += t.Trial
 		}

@@ -84,6 +84,17 @@ func (r *Report) WriteText(w io.Writer) error {
 	for _, p := range r.Phases {
 		row(p.Name, p.WorstP99, p.TrialCPU, p.Stolen())
 	}
+	timed := slices.DeleteFunc(slices.Clone(r.Phases), func(p Phase) bool { return len(p.Steps) == 0 })
+	for i, p := range timed {
+		heads, cells := []any{"ms from the build to half/90%/all"}, []any{p.Name}
+		for _, step := range p.Steps {
+			heads, cells = append(heads, step.Name), append(cells, step)
+		}
+		if i == 0 {
+			table(len(timed), heads...)
+		}
+		row(cells...)
+	}
 	followed := slices.DeleteFunc(slices.Clone(r.Phases), func(p Phase) bool { return p.Followers == nil })
 	table(len(followed), "phase", "followers abreast", "longest behind, s", "heights behind: p50", "p99", "verified keys/s", "cores of one", "most", "MiB", "most")
 	for _, p := range followed {

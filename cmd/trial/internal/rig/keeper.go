@@ -258,6 +258,7 @@ func (k *Keeper) Run(ctx context.Context, timeline *schedule.Timeline) error {
 	group.Go(func() error { return k.limitCache(running) })
 	group.Go(func() error { return k.collectRoots(running) })
 	group.Go(func() error { return k.collectStages(running, timeline) })
+	group.Go(func() error { return k.collectSteps(running) })
 	group.Go(func() error { return k.collectTraffic(running, timeline) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return fmt.Errorf("%v: %w", k, err)

@@ -197,10 +197,12 @@ func WatchMachine(ctx context.Context, timeline *schedule.Timeline, name string,
 	var before record.CoreTime
 	for edge := 0; timeline.Reach(ctx, edge, 0) == nil; edge++ {
 		self, _ := machine.Inspect(os.Getpid())
-		now := record.CoreTime{Trial: self.CPU}
-		if now.Total, now.Idle, now.Stolen = machine.CoreTime(); edge > 0 {
+		cores := machine.CoreTime()
+		now := record.CoreTime{Total: cores.Total, Idle: cores.Idle, Kernel: cores.Kernel, Disk: cores.Disk, Stolen: cores.Stolen, Trial: self.CPU}
+		if edge > 0 {
 			m.Phases = append(m.Phases, record.CoreTime{
 				Total: now.Total - before.Total, Idle: now.Idle - before.Idle, Stolen: now.Stolen - before.Stolen, Trial: now.Trial - before.Trial,
+				Kernel: now.Kernel - before.Kernel, Disk: now.Disk - before.Disk,
 			})
 		}
 		before = now
