@@ -18,6 +18,8 @@ var (
 
 // The turns of a validator that injects are passed, so its proposals meet nobody. These three only
 // forge, each in turn. They are honest outside their own phases, and log what they refuse.
+//
+//gate:class quiet
 func TestEveryForgeryMeetsTheVoters(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs a network")

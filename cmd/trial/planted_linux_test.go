@@ -19,6 +19,8 @@ var networks = make(chan struct{}, 4)
 // TestPlantedBugs proves that the checks can fail. Each bug is planted in a
 // network that really runs, and must be found under the rules that it breaks and
 // no others. Without a bug, the same workloads must bring no finding.
+//
+//gate:cores 5
 func TestPlantedBugs(t *testing.T) {
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {

@@ -35,6 +35,10 @@ const quietHeights = 24
 var signOfHarm = regexp.MustCompile(`(?m)^.*(panic|dispute|do not return what the transcript claims).*$`)
 
 // The checker holds every result to its model, the hostile sender's too, and fails the run if a node exits or dissents.
+//
+//gate:class quiet
+//gate:cores 8
+//gate:race never
 func TestNoSenderStopsTheChain(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs a network")

@@ -59,6 +59,11 @@ func (c floodCall) send(conn net.Conn) {
 
 // Floods of six kinds come together from a thousand addresses, at a validator that every quorum needs.
 // The bound on memory is that which docs/design/security.md gives for each kind alone.
+//
+//gate:class quiet
+//gate:cores 8
+//gate:run -long
+//gate:race never
 func TestMixedFloodsFromManyAddressesStayWithinTheStatedMemory(t *testing.T) {
 	if !*Long {
 		t.Skip("needs -long")

@@ -26,6 +26,8 @@ var (
 
 // A stranger sends transactions that expired at height 1, each with a new salt and no
 // signature, and reads all that it is told.
+//
+//gate:race never
 func TestAFloodOfExpiredTransactionsTakesBoundedMemory(t *testing.T) {
 	n := StartNetwork(t, 1)
 	v := n.Nodes[0]

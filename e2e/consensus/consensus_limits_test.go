@@ -38,6 +38,9 @@ func TestANodeSurvivesAGenesisOfManyValidators(t *testing.T) {
 }
 
 // All four validators are honest and up, and every link between them takes a fixed time each way.
+//
+//gate:class quiet
+//gate:race never
 func TestAPaymentSettlesOverSlowLinks(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{800 * time.Millisecond, 1100 * time.Millisecond, 1600 * time.Millisecond} {

@@ -30,6 +30,7 @@ func farNetwork(t *testing.T, validators int, delay time.Duration) (n *Network, 
 	return n, ways
 }
 
+//gate:race never
 func TestAChainStartsWithDelaysUnderThePromisedBound(t *testing.T) {
 	n, _ := farNetwork(t, 4, 1300*time.Millisecond)
 	n.Nodes[0].AwaitHeight(2)

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/megablock/internal/node/testnet"
 )
 
+//gate:race never
 func TestFaultsDuringAnUpgradeLoseNothing(t *testing.T) { upgradeAmongFaults(t, false) }
 
 func TestFaultsDuringAnArchivesUpgradeLoseNothing(t *testing.T) { upgradeAmongFaults(t, true) }

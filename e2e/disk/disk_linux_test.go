@@ -238,6 +238,8 @@ func TestApplicationsRunAfterAStartThatHadToFetchALink(t *testing.T) {
 
 // Each file of the signer's, the node's and the ledger's is damaged in turn, in the
 // state in which a crash left them all.
+//
+//gate:race never
 func TestADamagedFileEndsInARecoveryOrAClearStop(t *testing.T) {
 	n := StartNetwork(t, 1, 1, 1, 1)
 	v, b, saved := n.Nodes[3], &Books{Network: n}, filepath.Join(t.TempDir(), "data")

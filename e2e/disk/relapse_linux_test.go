@@ -122,6 +122,8 @@ func (p patient) startUntil(words string) (logged bool) {
 
 // Each validator in turn comes back with an old or an empty disk, and fails again and again on its way. So in the end
 // the first receipts exist only as copies that were fetched. To search for new failures, add -rounds 10 -extreme-seed 0.
+//
+//gate:race never
 func TestNoReceiptIsLostByFaultsDuringAReturn(t *testing.T) {
 	const missed = 600 // A replay is reckoned at 2 ms a height, so these are worth a leap.
 	n := NewNetworkOf(t, slices.DeleteFunc(apps.Genesis(accountCount), isUnused), 1, 1, 1, 1)

@@ -26,6 +26,9 @@ func needTypeScript(t *testing.T) {
 	if _, err := os.Stat(typescript + "/node_modules"); err != nil {
 		t.Skip("run npm ci in clients/typescript")
 	}
+	if Prebuilt != "" { // Another test's process may be reading the compiled files.
+		return
+	}
 	if output, err := compile(); err != nil {
 		t.Fatalf("tsc: %v\n%s", err, output)
 	}

@@ -31,8 +31,17 @@ func preparePrograms() (cleanUp func()) {
 	return func() { _ = os.RemoveAll(ownDir) }
 }
 
+// Prebuilt is the path of the program under test if .ci/run has built it, and has compiled the TypeScript client.
+// Each test then has a process of its own, and all of those would otherwise queue for one build.
+var Prebuilt = os.Getenv("MEGABLOCK_TEST_PROGRAM")
+
 // Megablock returns the path of the program under test. The first call builds it.
 var Megablock = sync.OnceValue(func() string {
+	if Prebuilt != "" {
+		own := filepath.Join(ownDir, "megablock")
+		must.Do(os.Link(Prebuilt, own))
+		return own
+	}
 	must.Do(dependOnSources())
 	if HasRaceDetector() {
 		return must.Get(build("./cmd/megablock", "-race"))

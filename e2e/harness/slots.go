@@ -1,11 +1,13 @@
 package harness
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"sync"
 	"syscall"
 	"testing"
@@ -14,8 +16,14 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 )
 
-// coresPerNetwork is what a network needs, which is some fifty processes.
+// coresPerNetwork is what a network of some fifty processes needs if other packages' tests run beside it.
 const coresPerNetwork = 5
+
+// .ci/run keeps other work away from the networks, and sets these to let more of them run at once.
+const (
+	networksVariable = "MEGABLOCK_TEST_NETWORKS"
+	disksVariable    = "MEGABLOCK_TEST_DISKS"
+)
 
 var (
 	slots      sync.Map // the lock that each test holds
@@ -33,11 +41,7 @@ func TakeSlot(t *testing.T) {
 	}
 	t.Parallel()
 	Megablock()
-	names := make([]string, max(1, runtime.GOMAXPROCS(0)/coresPerNetwork))
-	for i := range names {
-		names[i] = fmt.Sprint("slot-", i)
-	}
-	slots.Store(t, awaitTurn(t, names...))
+	slots.Store(t, awaitTurn(t, "slot", networksVariable, runtime.GOMAXPROCS(0)/coresPerNetwork))
 	t.Cleanup(func() { leaveSlot(t) })
 }
 
@@ -57,12 +61,18 @@ func leaveSlot(t *testing.T) {
 // The disk serves as a slot of its own, so that those who wait for it hold up nobody else.
 func TakeDisk(t *testing.T) {
 	leaveSlot(t)
-	disk := awaitTurn(t, "disk")
+	disk := awaitTurn(t, "disk", disksVariable, 1)
 	t.Cleanup(func() { Check(t, disk.Close()) })
 }
 
-// awaitTurn logs its wait, which .ci/run takes off the test's time.
-func awaitTurn(t *testing.T, names ...string) *os.File {
+// awaitTurn waits for one of several locks of a kind. An environment variable says how many there are, or else usual does.
+// It logs its wait, which .ci/run takes off the test's time.
+func awaitTurn(t *testing.T, kind, variable string, usual int) *os.File {
+	set, _ := strconv.Atoi(os.Getenv(variable))
+	names := make([]string, max(1, cmp.Or(set, usual)))
+	for i := range names {
+		names[i] = fmt.Sprint(kind, "-", i)
+	}
 	began := time.Now()
 	lock := lockOneOf(names...)
 	t.Logf("waited %.2f s for its turn", time.Since(began).Seconds())

@@ -33,6 +33,11 @@ func (d dawdler) Serve(topic mesh.Topic, answer func(context.Context, mesh.Peer,
 }
 
 // The eight dawdlers hold a quarter of the power. They are whole nodes in the test's process, and the other four are unmodified.
+//
+//gate:class quiet
+//gate:cores 8
+//gate:run -long
+//gate:race never
 func TestARealNodeCatchesUpAmongNeighboursThatAnswerEverLater(t *testing.T) {
 	if !*Long {
 		t.Skip("needs -long")

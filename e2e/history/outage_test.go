@@ -10,6 +10,8 @@ import (
 
 // This is the case of the alarm MegablockHistoryGrowing, handled as the handbook says.
 // It needs about 4.5 GiB of disk.
+//
+//gate:race never
 func TestAnOutageOfOneApplicationCostsNoReceiptWithinTheRetention(t *testing.T) {
 	const retention, rate = 384 << 20, 10 << 20
 	o := startOutage(t, config.Retention{Bytes: retention}, 1, 1, 1, 1)

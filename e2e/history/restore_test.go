@@ -18,6 +18,9 @@ import (
 
 // No peer can export a snapshot of an application that is behind on all of them.
 // It needs about 3 GiB of disk.
+//
+//gate:class quiet
+//gate:race never
 func TestAnApplicationThatWasDownEverywhereReplaysAtOnce(t *testing.T) {
 	o := startOutage(t, config.Default().History.Retention, 1, 1)
 	o.begin()

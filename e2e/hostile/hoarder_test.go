@@ -16,6 +16,9 @@ import (
 var haltPatience = flag.Duration("halt-patience", time.Minute, "how long a height may stay open after a traitor has left")
 
 // Three unmodified validators, and a traitor that proposes one valid megablock and leaves.
+//
+//gate:class quiet
+//gate:race never
 func TestOneTraitorCannotHaltRealNodesWithDataThatIsSlowToFetch(t *testing.T) {
 	n := NewNetwork(t, 1, 1, 1, 1)
 	honest, victim := n.Nodes[:3], n.Nodes[0]

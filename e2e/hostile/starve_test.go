@@ -23,6 +23,9 @@ import (
 )
 
 // The attack of TestATraitorsRequestsCannotKeepAValidatorFromCatchingUp, on three unmodified validators.
+//
+//gate:class quiet
+//gate:race never
 func TestATraitorsRequestsCannotKeepARealNodeFromCatchingUp(t *testing.T) {
 	n := NewNetwork(t, 1, 1, 1, 1)
 	n.SetBlockInterval(genesis.DefaultBlockInterval)

@@ -48,6 +48,11 @@ func tallyApp(name string) appkit.App {
 
 // The Go client hides refusals, repeated endings and stale answers, and so trial cannot
 // see them. This audit records every node's own words while the nodes fail under load.
+//
+//gate:class quiet
+//gate:cores 8
+//gate:run -long
+//gate:race never
 func TestAuditOfTheBareAPI(t *testing.T) {
 	if !*Long {
 		t.Skip("needs -long")

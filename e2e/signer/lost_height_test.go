@@ -15,6 +15,9 @@ import (
 var namesAHeight = regexp.MustCompile(`height \d+`)
 
 // All validators lose decided heights, and keep their signers' records. The handbook's steps then bring a copy back.
+//
+//gate:run -long
+//gate:race never
 func TestTheChainHaltsAtAHeightThatNobodyHasUntilACopyIsSupplied(t *testing.T) {
 	if !*Long {
 		t.Skip("needs -long")

@@ -9,6 +9,8 @@ import (
 )
 
 // The machine may be busy, so the shortest of some tries counts. A wait for witnesses would be in each.
+//
+//gate:class quiet
 func TestARestartBesideADeadQuarterStopsTheChainForUnderTwoSeconds(t *testing.T) {
 	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 1, 1, 1)
 	Start(n.Nodes...)

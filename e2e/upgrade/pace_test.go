@@ -52,6 +52,11 @@ func (p *tape) report(t *testing.T, phase string) {
 }
 
 // It fails only if a transaction does. The times that it logs mean something on a quiet machine.
+//
+//gate:class quiet
+//gate:cores 8
+//gate:run -long
+//gate:race never
 func TestChangesUnderLoadLoseNoTransaction(t *testing.T) {
 	if !*Long {
 		t.Skip("it needs -long")

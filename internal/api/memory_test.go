@@ -265,6 +265,8 @@ func TestMegablocksAreEncodedInTurn(t *testing.T) {
 }
 
 // The lookups of all calls take turns, so all their replies grow at once.
+//
+//gate:class quiet
 func TestRepliesCountWhileTheyGrow(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	const connections, calls = 4, 1000

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"tidewater.example/megablock/internal/base/must"
@@ -221,6 +222,10 @@ func seededBinary(t *testing.T, edits ...edit) string {
 	overlay, binary := write("overlay.json", must.Get(json.Marshal(map[string]any{"Replace": replace}))), filepath.Join(dir, "simulation")
 	build := exec.Command("go", "test", "-c", "-trimpath", "-vet=off", "-overlay", overlay, "-o", binary)
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	// Tests in other processes need most of the same packages, and find them in the cache if they take turns.
+	turn := must.Get(os.Open("."))
+	defer turn.Close()
+	must.Do(syscall.Flock(int(turn.Fd()), syscall.LOCK_EX))
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("the seeded build failed: %v\n%s", err, output)
 	}

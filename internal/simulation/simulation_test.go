@@ -55,6 +55,8 @@ type report struct {
 	Counts  map[string]int
 }
 
+//gate:cores 10
+//gate:run -seeds 1000000001-1000000008,1500000001-1500000004,1750000001-1750000004,500000001-500000120,750000001-750000120,1-6000
 func TestSeeds(t *testing.T) {
 	binary := seededBinary(t)
 	seeds := chosenSeeds(t)
@@ -82,6 +84,8 @@ func TestSeeds(t *testing.T) {
 
 // The second run has other processes, and in each a seed follows other seeds. They
 // also have a goroutine that keeps waking by real time, as the runtime's own seldom do.
+//
+//gate:cores 4
 func TestOneSeedGivesOneHistory(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	binary, seeds := seededBinary(t), chosenSeeds(t)

@@ -83,6 +83,8 @@ func (p *port) Serve(topic mesh.Topic, answer func(context.Context, mesh.Peer, [
 
 // BenchmarkHeights runs many engines in one process, 80 ms apart, with chains that take
 // 30 ms to propose and to verify. An operation is one height: try -benchtime 40x.
+//
+//gate:run -test.skip=BenchmarkHeights/100
 func BenchmarkHeights(b *testing.B) {
 	scattered := rand.New(rand.NewPCG(1, 1)).Perm(100)[:33]
 	adjacent := make([]int, 33)
