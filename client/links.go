@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -143,7 +142,7 @@ func (c *Client) fetchLinks(ctx context.Context) (heard bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	links, began := c.links(), time.Now()
-	order, done, open := rand.Perm(len(links)), make(chan error, len(links)), 0
+	order, done, open := c.chance.Perm(len(links)), make(chan error, len(links)), 0
 	for c.verifier.book.Newest() == newest && len(order)+open > 0 && ctx.Err() == nil {
 		busy := c.downloads.busy(none, time.Now())
 		switch {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect"
@@ -158,7 +157,7 @@ func (c *Client) keepFresh() {
 	for i := 0; wait.Sleep(c.life, period); i++ {
 		links := c.links()
 		if len(order) != len(links) {
-			order = rand.Perm(len(links)) // since faulty validators may be neighbours in the genesis
+			order = c.chance.Perm(len(links)) // since faulty validators may be neighbours in the genesis
 		}
 		if l := links[order[i%len(order)]]; c.Height() > 0 || c.submitted.Load() {
 			c.inBackground(func(ctx context.Context) { c.refresh(ctx, l) })

@@ -32,7 +32,7 @@ const (
 )
 
 const (
-	// seedVariable is read by internal/base/chance, and knownBugsVariable by internal/base/knownbug.
+	// seedVariable is read by internal/base/chance/chancetest, and knownBugsVariable by internal/base/knownbug.
 	seedVariable      = "MEGABLOCK_TEST_SEED"
 	knownBugsVariable = "MEGABLOCK_KNOWN_BUGS"
 	// bytesPerDiskTurn is twice what the largest test writes.

@@ -2,7 +2,6 @@ package lane
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -32,7 +31,7 @@ func (l *Lanes) tell(topic mesh.Topic, period time.Duration) {
 		l.mu.Unlock()
 		return
 	}
-	*own = l.pool.holdings(rand.IntN(len(format.Hash{})), now)
+	*own = l.pool.holdings(l.chance.IntN(len(format.Hash{})), now)
 	told, listeners, toAll := *own, l.listeners, l.suspects
 	l.suspects = false
 	l.mu.Unlock()

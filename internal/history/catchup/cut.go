@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/chance"
 	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/lane/batchlog"
 	"tidewater.example/megablock/internal/mesh"
@@ -214,7 +214,7 @@ func (g *gathering) deal(width int) (dealt [][]int) {
 			missing = append(missing, i)
 		}
 	}
-	rand.Shuffle(len(missing), func(i, j int) { missing[i], missing[j] = missing[j], missing[i] })
+	chance.New().Shuffle(len(missing), func(i, j int) { missing[i], missing[j] = missing[j], missing[i] })
 	for stripe := range slices.Chunk(missing, 1+(len(missing)-1)/width) {
 		slices.Sort(stripe)
 		slices.Reverse(stripe)

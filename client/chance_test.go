@@ -1,0 +1,3 @@
+package client
+
+import _ "tidewater.example/megablock/internal/base/chance/chancetest"

@@ -1,0 +1,3 @@
+package catchup
+
+import _ "tidewater.example/megablock/internal/base/chance/chancetest"

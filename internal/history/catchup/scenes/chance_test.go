@@ -1,0 +1,3 @@
+package scenes
+
+import _ "tidewater.example/megablock/internal/base/chance/chancetest"

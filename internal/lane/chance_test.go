@@ -1,0 +1,3 @@
+package lane
+
+import _ "tidewater.example/megablock/internal/base/chance/chancetest"
