@@ -102,42 +102,15 @@ func TestAHaltPassesIfAnApplicationHasSavedAndItsProgramWasReplaced(t *testing.T
 
 // The application may have lost the work that was ordered and not settled, which only its earlier program can run.
 func TestAHaltWaitsAgainForAnApplicationThatCrashesAtTheLastMoment(t *testing.T) {
-	v := NewNetworkOf(t, []genesis.Application{{Name: "kv", SinglesOnly: true, Config: json.RawMessage(`{}`)}}, 1).Nodes[0]
+	v := loneKV(t, `{}`)
 	hold := v.Home.Path("hold")
 	ServeKV(slices.Insert(abciProgram{PersistEvery: 1}.command(t), 3, "sh", "-c", `while [ -e "$0" ]; do sleep 0.05; done; exec "$@"`, hold), v)
-	v.Configure(func(c *config.Config) { c.HaltHeight, c.Log.Format = 3, "json" })
-	Start(v)
-	v.Process.Doomed.Store(true)
-	loggedAt := func(text string) time.Time {
-		log, _ := os.ReadFile(v.Home.Path("node.log"))
-		for line := range strings.Lines(string(log)) {
-			var entry struct{ Time time.Time }
-			if strings.Contains(line, text) && json.Unmarshal([]byte(line), &entry) == nil {
-				return entry.Time
-			}
-		}
-		return time.Time{}
-	}
-	logged := func(text string) bool { return !loggedAt(text).IsZero() }
-	Await(t, "the halt", func() bool { return logged("saved the halt height") })
-	const linger = 5 * time.Second
-	lingersUntil := loggedAt("saved the halt height").Add(linger)
+	endLinger := lingerAtTheHalt(v)
 	Check(t, os.WriteFile(hold, nil, 0o600))
-	pid, err := supervise.ReadPID(v.Home.Path("data/applications/kv/abci.pid"))
-	if err == nil {
-		err = syscall.Kill(pid, syscall.SIGKILL)
-	}
-	if gone := errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ESRCH); gone && time.Now().After(lingersUntil) {
-		t.Skip("the machine is too slow: the node had stopped the application already")
-	}
-	Check(t, err)
-	Await(t, "the node to notice", func() bool { return logged("restarting an application") || logged("halt height reached") })
-	time.Sleep(linger + time.Second)
-	// The executor learns of a crash apart from the supervisor, so one that is logged in the last second may have come too late for it.
-	noticed := loggedAt("restarting an application")
-	if logged("halt height reached") && (noticed.IsZero() || noticed.After(lingersUntil.Add(-time.Second))) {
-		t.Skip("the machine is too slow: the node had ended its linger before it learnt of the crash")
-	}
+	Check(t, syscall.Kill(AwaitPID(t, v.Home.Path("data/applications/kv/abci.pid")), syscall.SIGKILL))
+	awaitLine(v, "restarting an application")
+	endLinger()
+	time.Sleep(haltLinger + time.Second) // A node that did not wait again would now have ended, and failed.
 	Check(t, os.Remove(hold))
 	WantText(t, v.Process.AwaitExit(t), "exit status 0")
 }

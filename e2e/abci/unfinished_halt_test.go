@@ -15,7 +15,6 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/node/config"
-	"tidewater.example/megablock/internal/node/supervise"
 )
 
 func loneKV(t *testing.T, settings string) *Node {
@@ -44,26 +43,14 @@ func TestASignalWhileANodeLingersHidesNoCrash(t *testing.T) {
 	v := loneKV(t, `{}`)
 	const script = `[ -e hold ] || exec "$@"; trap 'exit 0' TERM; touch held; while :; do sleep 0.05; done`
 	ServeKV(append([]string{"sh", "-c", script, "sh"}, abciProgram{PersistEvery: 1}.command(t)...), v)
-	v.Configure(func(c *config.Config) { c.HaltHeight = 3 })
-	Start(v)
-	v.Process.Doomed.Store(true)
-	awaitLine(v, "saved the halt height")
+	lingerAtTheHalt(v)
 	Check(t, os.WriteFile(v.Home.Path("hold"), nil, 0o600))
-	signal := func(pidFile string, s syscall.Signal) {
-		if pid, err := supervise.ReadPID(pidFile); err == nil {
-			_ = syscall.Kill(pid, s)
-		}
-	}
-	held := func() bool {
+	Check(t, syscall.Kill(AwaitPID(t, v.Home.ApplicationPIDFile("kv")), syscall.SIGKILL))
+	Await(t, "the restart", func() bool {
 		_, err := os.Stat(v.Home.Path("held"))
 		return err == nil
-	}
-	signal(v.Home.ApplicationPIDFile("kv"), syscall.SIGKILL)
-	Await(t, "the restart", func() bool { return held() || v.Process.Ended() })
-	if !held() {
-		t.Skip("the machine is too slow: the node had ended its linger before the crash")
-	}
-	signal(v.Process.PIDFile, syscall.SIGTERM)
+	})
+	Signal(syscall.SIGTERM, v)
 	WantText(t, v.Process.AwaitExit(t), "exit status 1")
 	WantText(t, v.Logs(), "kv has crashed since it saved the halt height")
 }
