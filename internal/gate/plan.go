@@ -205,7 +205,7 @@ func (p *planner) test(t *test) {
 func (p *planner) run(t *test, flags string, race bool) *job {
 	binary, link := p.binary(t.pkg.module, t.pkg.Dir, true, race)
 	j := &job{test: t, expects: []*test{t}, class: t.class, places: t.cores, dir: t.pkg.Dir, after: p.withTools(link)}
-	j.args = []string{p.test2json, "-p", t.pkg.ImportPath, binary, "-test.v=test2json", "-test.paniconexit0", "-test.timeout=" + timeout, "-test.run=^" + t.name + "$"}
+	j.args = []string{p.test2json, "-t", "-p", t.pkg.ImportPath, binary, "-test.v=test2json", "-test.paniconexit0", "-test.timeout=" + timeout, "-test.run=^" + t.name + "$"}
 	j.args = append(j.args, strings.Fields(flags)...)
 	j.name = strings.TrimSpace(t.pkg.Dir + " " + t.name + " " + flags)
 	threads := cmp.Or(t.cores, defaultCores)
