@@ -116,15 +116,9 @@ func (p *planner) build(name, module string, race bool, after []*job, verb strin
 }
 
 // compile fills the build cache, so that the builds that follow do not each compile what they share.
-// It leaves it to them to report what does not compile.
+// It leaves it to them to report what does not compile. [choose] adds the packages that they need.
 func (p *planner) compile(module string, race bool) *job {
-	args := []string{"-e", "-test", "-export"}
-	for _, pkg := range p.packages {
-		if pkg.module == module {
-			args = append(args, pkg.ImportPath)
-		}
-	}
-	return p.build("compile "+module, module, race, nil, "list", args...)
+	return p.build("compile "+module, module, race, nil, "list", "-e", "-test", "-export")
 }
 
 // binary returns the path of a package's tests, or of its command, and the job that links it.
@@ -135,7 +129,10 @@ func (p *planner) binary(module, dir string, tests, race bool) (string, *job) {
 	}
 	file := filepath.Join(p.work, fmt.Sprint("race-", race), dir, name)
 	relative := "./" + strings.TrimPrefix(dir+"/", module+"/")
-	return file, p.build("link "+path.Join(dir, name), module, race, []*job{p.compile(module, race)}, verb, append(args, "-o", file, relative)...)
+	compile := p.compile(module, race)
+	link := p.build("link "+path.Join(dir, name), module, race, []*job{compile}, verb, append(args, "-o", file, relative)...)
+	link.compiler, link.packages = compile, []string{relative}
+	return file, link
 }
 
 func (p *planner) trial(stage, workload string) {
@@ -158,6 +155,12 @@ func (p *planner) place(module, usual string) (stage string, inGate bool) {
 func (p *planner) short(module string, tests []*test) {
 	j := &job{name: "go test -short " + module + "/...", class: clock, places: shortPackages, dir: module, after: p.withTools(p.compile(module, false))}
 	j.stage, j.inGate = p.place(module, "short")
+	j.compiler = p.compile(module, false)
+	for _, pkg := range p.packages {
+		if pkg.module == module { // A pattern would walk through node_modules while npm replaces it.
+			j.packages = append(j.packages, pkg.ImportPath)
+		}
+	}
 	if module != "." {
 		j.places = 2
 	}
@@ -256,7 +259,7 @@ func choose(jobs []*job, words []string) ([]*job, error) {
 			return nil, fmt.Errorf("%q is no test, no package with tests, and none of these: full %s", word, strings.Join(stages, " "))
 		}
 	}
-	return withNeeds(jobs, func(j *job) bool {
+	chosen := withNeeds(jobs, func(j *job) bool {
 		switch {
 		case len(targets) > 0 && !slices.ContainsFunc(targets, j.isNamed):
 			return false
@@ -268,7 +271,13 @@ func choose(jobs []*job, words []string) ([]*job, error) {
 			return j.stage != quickStage && j.stage != buildStage
 		}
 		return j.inGate
-	}), nil
+	})
+	for _, j := range chosen {
+		if j.compiler != nil {
+			j.compiler.args = append(j.compiler.args, j.packages...)
+		}
+	}
+	return chosen, nil
 }
 
 func (j *job) isNamed(word string) bool {

@@ -30,6 +30,9 @@ type job struct {
 	after   []*job  // these must have ended first
 	vital   bool    // if it fails, the jobs that wait for it cannot run
 
+	compiler *job // compiles these packages for it beforehand
+	packages []string
+
 	dir       string
 	args, env []string
 	expects   []*test // if there are any, the job prints the events of go test -json, and must give a verdict on each
