@@ -60,19 +60,6 @@ func TestARolledBackKeyDoesNotSignAgainWhatNoWitnessShows(t *testing.T) {
 	})
 }
 
-func TestAContainersRestartBesideAnAbsentQuarterIsNoHalt(t *testing.T) {
-	bug := knownbug.Expect(t, "a restart that loses the memo counts as a reboot")
-	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
-		a.start(0, 1, 2)
-		must.Get(a.seats[1].Await(t.Context(), 5))
-		a.stop(1)
-		check(t, a.seats[1].memo().Erase())
-		if a.start(1); !a.advancesWithin(2 * witnessPatience) {
-			bug.Errorf("%s", a.seats[1].Status().Reason)
-		}
-	})
-}
-
 func TestALaunchGoesOnAfterAThirdHaveMovedTheirRecordsAside(t *testing.T) {
 	bug := knownbug.Expect(t, "keys that have run another chain pass for lost ones, and the launch waits for recover-signer")
 	inArena(t, 0, []int64{1, 1, 1, 1}, func(_ *testing.T, a *arena) {

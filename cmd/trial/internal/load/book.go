@@ -133,16 +133,20 @@ func (g *Generator) Progress() (recent record.Tally, pending int64, height forma
 	return recent, g.pending.Load(), g.height()
 }
 
-// closeBooks ends the counting: an answer after this is none.
-func (g *Generator) closeBooks() record.Client {
-	var total book
-	total.open(len(g.Workload.Phases))
+// shutBooks ends the counting of answers and setbacks.
+func (g *Generator) shutBooks() {
 	for i := range g.books {
 		b := &g.books[i]
 		b.mu.Lock()
 		b.closed = true
 		b.mu.Unlock()
 	}
+}
+
+// closeBooks adds up the books, which are shut.
+func (g *Generator) closeBooks() record.Client {
+	var total book
+	total.open(len(g.Workload.Phases))
 	for i := range g.books {
 		b := &g.books[i]
 		total.cells.Merge(b.cells)

@@ -3,8 +3,10 @@ package load
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -15,6 +17,9 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/schedule"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
+	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/node/testnet"
 )
 
@@ -82,7 +87,10 @@ func (n *notebook) Sent(s record.Sent) {
 
 // newGenerator returns share 1 of 3, for a network of which nothing is up.
 func newGenerator(t testing.TB, witness record.Witness) *Generator {
-	w := parse(t)
+	return generatorOf(t, parse(t), witness)
+}
+
+func generatorOf(t testing.TB, w *workload.Workload, witness record.Witness) *Generator {
 	accounts := NewAccounts(w)
 	nodes := slices.Repeat([]testnet.NodeSpec{{Power: 1, Mesh: "127.0.0.1:1", API: "127.0.0.1:1"}}, w.Validators)
 	network, err := testnet.New(testnet.Spec{Seed: "load", Nodes: nodes, Applications: apps.Genesis(w.Accounts)})
@@ -129,6 +137,31 @@ func TestTheLoadGoesOnWithoutAnswersAndRepeatsFromItsSeed(t *testing.T) {
 	}
 	if !slices.EqualFunc(runs[0].sent, runs[1].sent, func(a, b record.Sent) bool { return bytes.Equal(a.Bytes, b.Bytes) }) {
 		t.Error("one seed gave two loads")
+	}
+}
+
+// The subscribers wait half a minute for a network that has gone. Requests that went on as long could reach the next run's.
+func TestRequestsEndBeforeTheSubscribersDo(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	w := must.Get(workload.Parse([]byte(`{"schema":1,"name":"t","seed":1,"rate":300,"validators":4,"accounts":100,
+"network":{"regions":1,"rtt_ms":0},"duration_s":0.3,"drain_s":0,"pass":[],
+"streams":{"s":{"mix":{"ledger":1},"banks":{"count":1,"subscribers":3}}},"phases":[{"name":"p","seconds":0.3,"load":{"s":1}}]}`)))
+	sent := new(notebook)
+	g := generatorOf(t, w, sent)
+	ctx, cancel := context.WithCancelCause(t.Context())
+	errEnded := errors.New("every request has ended")
+	go func() {
+		for wait.Sleep(ctx, time.Millisecond) {
+			sent.mu.Lock()
+			if len(sent.sent) > 1 && g.pending.Load() == 0 {
+				cancel(errEnded)
+			}
+			sent.mu.Unlock()
+		}
+	}()
+	result, _ := g.Run(ctx)
+	if !slices.ContainsFunc(result.NotRun, func(l record.Lapse) bool { return strings.Contains(l.Detail, errEnded.Error()) }) {
+		t.Errorf("the subscribers ended first: %v", result.NotRun)
 	}
 }
 

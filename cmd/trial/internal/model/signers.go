@@ -10,8 +10,8 @@ import (
 // How many ranges of references an account has room for after a cut, and within one.
 const rangesKept, rangesInCut = 16, 256
 
-// Signers follows accounts' keys and references, as docs/reference/charter.md has them. It takes rows
-// to be free and plenty, and knows no node leg but lock.
+// Signers follows accounts' keys and references, as docs/reference/charter.md has them. It leaves rows
+// to [Credit], and knows no node leg but lock.
 type Signers struct {
 	locks, relocked map[format.Address]format.Address // before the cut, and by it
 	books           map[format.Address]*references
