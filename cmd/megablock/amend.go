@@ -33,6 +33,7 @@ Without --motion the signer acts by itself: as a council that is an account, or 
   rotate NAME @CONSENSUS @NODE PROOF             'megablock amend keys' prints this call
   move NAME MESH API
   install NAME RULES bundles | singles_only CONFIG   an application: RULES is 1 for a new one on the kit, and CONFIG is JSON in quotes, or ""
+                                                 pass it together with its schema, whose HASH 'megablock conform' prints
   application NAME rules NUMBER | schema 0xHASH | state suspended | state running
   application NAME config CONFIG                 under charter format 3, for a suspended one that has never started
   application NAME max_growth | free_growth | leg_price | public_rate | byte_share NUMBER

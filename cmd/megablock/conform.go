@@ -61,6 +61,9 @@ along different paths, kills them, and compares what must be equal. Calls and th
 					failed++
 				}
 			})
+			if hash := schemaOf(cmd.Context(), subject); failed == 0 && hash != (format.Hash{}) {
+				err = errors.Join(err, c.show(findingView{conform.Finding{Check: "schema", Verdict: conform.Passed, Detail: "0x" + hash.String()}}))
+			}
 			if failed > 0 {
 				return fmt.Errorf("failed checks: %d. The copies' data and output are in %s", failed, dir)
 			}
@@ -112,7 +115,7 @@ func (f conformFlags) subject(ctx context.Context, home config.Home, command []s
 	subject.Start = func(ctx context.Context, name string) (protocol.Application, func(), error) {
 		return startCopy(ctx, home, config.Home(filepath.Join(string(home), name)), f.name, command)
 	}
-	spelling := withCalls(network.Genesis, f.name, func() bool { return describesItself(ctx, subject) })
+	spelling := withCalls(network.Genesis, f.name, func() bool { return schemaOf(ctx, subject) != format.Hash{} })
 	read := func(text string) []byte {
 		words, wordsErr := wordsFor(spelling, []string{f.name, text}, os.Stdin)
 		leg, legErr := known.readLeg(words)
@@ -135,17 +138,17 @@ func (f conformFlags) subject(ctx context.Context, home config.Home, command []s
 	return subject, nil
 }
 
-// describesItself reports whether a program has a schema. If it does not start, the checks will say why.
-func describesItself(ctx context.Context, subject conform.Subject) bool {
+// schemaOf returns the hash of a program's schema, or zero if it has none. If it does not start, the checks will say why.
+func schemaOf(ctx context.Context, subject conform.Subject) format.Hash {
 	ctx, cancel := context.WithTimeout(ctx, conform.CheckTimeout)
 	defer cancel()
 	app, kill, err := subject.Start(ctx, "schema")
 	if err != nil {
-		return false
+		return format.Hash{}
 	}
 	defer kill()
-	info, err := app.Info(ctx)
-	return err == nil && info.Schema != format.Hash{}
+	info, _ := app.Info(ctx) // It is zero after an error.
+	return info.Schema
 }
 
 // readPurse reads coins such as "100 USD".

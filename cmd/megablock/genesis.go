@@ -96,6 +96,8 @@ func (c *cli) genesisCommand() *cobra.Command {
 	flags.StringArrayVar(&added, "application", nil, "add an application of your own: its `NAME`, or a FILE.json with its section of the genesis")
 	flags.StringArrayVar(&notABCI, "not-abci", nil, "the `NAME` of a singles_only application whose config is not for 'megablock abci'")
 	flags.Uint64Var(&rate, "public-rate", 0, "the `credit` a height that those other senders share in each application (default 5,000 a second)")
+	// Off by default: [genesis.Genesis.Quarantine] says why, and when to turn it on.
+	flags.BoolVar(&spec.Quarantine, "quarantine", false, "let the other applications go on while one is disputed")
 	money.register(cmd)
 	_ = cmd.MarkFlagRequired("network")
 	return cmd

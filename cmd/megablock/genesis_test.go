@@ -155,3 +155,12 @@ func TestAMistypedPayeeIsRefused(t *testing.T) {
 		wantError(t, quietly(t, home, "tx", "--from", "alice", "ledger transfer @"+payee+" USD 1"), want)
 	}
 }
+
+func TestAGenesisHasQuarantineOnlyOnRequest(t *testing.T) {
+	for _, want := range []bool{false, true} {
+		succeed(t, found(t, nil, "--fund", treasurer.Checksummed(), fmt.Sprint("--quarantine=", want)))
+		if got := must.Get(genesis.Load("genesis/genesis.json")).Quarantine; got != want {
+			t.Errorf("with --quarantine=%t the genesis has %t", want, got)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 )
@@ -23,7 +24,23 @@ func motionNotes(old, next *genesis.Charter, motion []format.Leg) (notes []strin
 			notes = append(notes, fmt.Sprintf("if the new programs of %s disagree, the whole chain stops: add 'set quarantine on' to confine that", was.Name))
 		}
 	}
+	for _, added := range next.Applications[len(old.Applications):] {
+		if added.Schema == (format.Hash{}) && !added.SinglesOnly {
+			notes = append(notes, fmt.Sprintf("the charter will have no schema of %s, so no statement can prove the decimals of its assets: "+
+				"add 'application %[1]s schema %s'", added.Name, schemaHint(added)))
+		}
+	}
 	return notes
+}
+
+// schemaHint returns the hash of a built-in application's schema, and for any other where to find it.
+func schemaHint(added genesis.Tenant) string {
+	if app, builtIn := apps.Lookup(added.Name); builtIn && app.Rules == added.Rules {
+		if encoded, err := app.Describe().Encode(); err == nil {
+			return "0x" + format.Sum(encoded).String()
+		}
+	}
+	return "0xHASH', with the hash from the last line of 'megablock conform"
 }
 
 // expectReopening notes whether a motion corrects a config, after which the nodes' silence is no reason to give up.

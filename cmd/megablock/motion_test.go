@@ -4,9 +4,11 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/megablock/apps/ledger"
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 func TestAnotherMotionsCharterIsNotTakenForOnesOwn(t *testing.T) {
@@ -47,5 +49,23 @@ func TestAmendOutlastsTheReopeningThatItsCorrectionCauses(t *testing.T) {
 	next.Applications[0].ConfigHash[0]++
 	if s.expectReopening(old, next); s.diagnose(t.Context()) != nil {
 		t.Error("after a correction it gives up")
+	}
+}
+
+func TestAReviewOfAnInstallAsksForItsSchema(t *testing.T) {
+	old := new(genesis.Genesis).Charter()
+	for name, want := range map[string]string{
+		"deposits": "'application deposits schema 0xHASH', with the hash from the last line of 'megablock conform'",
+		"ledger":   "'application ledger schema 0x" + format.Sum(must.Get(ledger.App.Describe().Encode())).String() + "'",
+	} {
+		next, added := old.Clone(), genesis.NewTenant(genesis.Application{Name: name})
+		added.Rules = ledger.App.Rules
+		next.Applications = append(next.Applications, added)
+		if notes := strings.Join(motionNotes(old, next, nil), "\n"); !strings.Contains(notes, want) {
+			t.Errorf("the notes are %q", notes)
+		}
+		if next.Applications[0].Schema[0] = 1; motionNotes(old, next, nil) != nil {
+			t.Error("it advises what the motion does already")
+		}
 	}
 }

@@ -17,12 +17,13 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/printable"
 	"tidewater.example/megablock/internal/base/usertext"
 	"tidewater.example/megablock/internal/base/wholefile"
 )
 
 // prepare writes a proposal, with no seal yet.
-func (s *session) prepare(f signingFlags, t client.Transaction) (view, error) {
+func (s *session) prepare(ctx context.Context, f signingFlags, t client.Transaction) (view, error) {
 	start := time.Now()
 	if f.notBefore != "" {
 		var err error
@@ -46,6 +47,11 @@ func (s *session) prepare(f signingFlags, t client.Transaction) (view, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	var applications []string
+	for _, leg := range t.Legs {
+		applications = append(applications, leg.App)
+	}
+	s.catalog(ctx, applications...) // The home keeps their schemas, for the view and for 'megablock sign'.
 	return s.viewProposal(p), nil
 }
 
@@ -172,6 +178,7 @@ type proposalView struct {
 	Digest    format.Hash `json:"digest"`
 	Network   string      `json:"network"`
 	Legs      []string    `json:"legs"`
+	Meanings  []string    `json:"meanings"` // by leg
 	Memo      string      `json:"memo,omitempty"`
 	Reference uint64      `json:"reference,string"`
 	NotBefore time.Time   `json:"not_before,omitzero"`
@@ -191,7 +198,7 @@ type partyView struct {
 func (s *session) viewProposal(p *client.Proposal) proposalView {
 	t := p.Transaction()
 	v := proposalView{
-		Digest: p.Digest(), Network: s.genesis.Network, Legs: s.actingTexts(t.Legs, t.Sections, nil), Memo: string(t.Memo),
+		Digest: p.Digest(), Network: s.genesis.Network, Legs: s.actingTexts(t.Legs, t.Sections, nil), Meanings: s.meanings(t), Memo: string(t.Memo),
 		Reference: t.Reference, NotAfter: time.UnixMilli(t.NotAfter).UTC(), Growth: t.Growth,
 	}
 	if t.NotBefore != 0 {
@@ -232,7 +239,9 @@ func (as accounts) policyText(p format.Policy) string {
 func (v proposalView) writeText(w io.Writer) {
 	fmt.Fprintf(w, "digest\t%s\nnetwork\t%s\n", v.Digest, v.Network)
 	for i, leg := range v.Legs {
-		fmt.Fprintf(w, "leg %d\t%s\n", i, leg)
+		if fmt.Fprintf(w, "leg %d\t%s\n", i, leg); v.Meanings[i] != "" {
+			fmt.Fprintf(w, "  means\t%s\n", printable.Line(v.Meanings[i]))
+		}
 	}
 	for _, feed := range v.Feeds {
 		fmt.Fprintf(w, "feed\t%s\n", feed)

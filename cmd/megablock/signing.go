@@ -104,7 +104,7 @@ func (c *cli) deliver(ctx context.Context, s *session, f signingFlags, legs []fo
 		return nil, err
 	}
 	if f.prepare != "" {
-		return s.prepare(f, t)
+		return s.prepare(ctx, f, t)
 	}
 	if err := s.addSigners(ctx, &t, f); err != nil {
 		return nil, err

@@ -18,11 +18,13 @@ import (
 
 	"connectrpc.com/connect"
 
+	"tidewater.example/megablock/apps/ledger"
 	"tidewater.example/megablock/client"
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/keyfile"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/node/config"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
@@ -220,6 +222,7 @@ func TestConform(t *testing.T) {
 	if strings.Contains(kit, "skipped") {
 		t.Error(kit)
 	}
+	WantText(t, kit, "0x"+format.Sum(must.Get(ledger.App.Describe().Encode())).String()) // for the motion that installs it
 	Run(t, "conform", "--name", "ledger", "--call", "deposit @bob USD all", "--purse", "5 USD", "--key", "account @bob", "--", Megablock(), "app", "ledger")
 	adapter := Run(t, append(strings.Fields("conform --singles-only --name kv --call a=b --key a --"), KVStore(t, "socket")...)...)
 	WantText(t, adapter, "passed   crash", "passed   reads", "skipped  undo")

@@ -83,6 +83,15 @@ func (c Catalog) Purse(p format.Purse) string {
 	return strings.Join(parts, ", ")
 }
 
+// Arguments labels the arguments of a call of a method. It returns nil if the schema is nil or does not describe them.
+func (s *Schema) Arguments(call format.Call) Record {
+	if s == nil {
+		return nil
+	}
+	entry, _ := s.Methods.Find(call.Method)
+	return s.rescale(entry.LabelArguments(call.Args))
+}
+
 // Answer labels the value of a key, or the answer to a named query. It returns nil if the
 // schema is nil or does not describe them.
 func (s *Schema) Answer(question []byte, isQuery bool, value []byte) Record {

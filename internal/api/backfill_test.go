@@ -124,10 +124,18 @@ func TestAHeightInAGapIsRefusedWithTheNextThatIsKept(t *testing.T) {
 		resumes = append(resumes, chain.Commit(apitest.Plan{}))
 	}
 	node := chain.Serve(0, nil)
+	node.Set(apitest.Health{Answer: []byte("a")})
 	for _, want := range resumes {
-		_, err := node.Service.GetRoots(t.Context(), connect.NewRequest(&apiv1.GetRootsRequest{Height: uint64(want - 2*apitest.Window)}))
-		if got := refusalIn(t, err); got.GetOldestHeight() != uint64(want) {
-			t.Errorf("below height %d it says %v", want, got)
+		height := uint64(want - 2*apitest.Window)
+		_, ofRoots := node.Service.GetRoots(t.Context(), connect.NewRequest(&apiv1.GetRootsRequest{Height: height}))
+		_, ofMegablock := node.Service.GetMegablock(t.Context(), connect.NewRequest(&apiv1.GetMegablockRequest{Height: height}))
+		_, ofQuery := node.Service.Query(t.Context(), connect.NewRequest(&apiv1.QueryRequest{
+			Application: apitest.Notes, Question: &apiv1.QueryRequest_Key{Key: apitest.NoteKey("a")}, Height: height,
+		}))
+		for read, err := range map[string]error{"roots": ofRoots, "megablock": ofMegablock, "query": ofQuery} {
+			if got := refusalIn(t, err); got.GetOldestHeight() != uint64(want) {
+				t.Errorf("of the %s below height %d it says %v", read, want, got)
+			}
 		}
 	}
 }

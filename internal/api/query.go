@@ -29,8 +29,6 @@ const (
 	maxQuestionBytes                = 16 << 10
 	// maxPastKeys is how many keys one call reads at a height that is on the disk, well within maxApplicationWait.
 	maxPastKeys = 32
-	// A pruned query is tried at so many heights in turn, which spans the gap between two checkpoints of a replay.
-	maxTriesInTurn = 64
 	// maxTextBytes bounds an answer that is also given in readable form, which can take
 	// a hundred times its size to make.
 	maxTextBytes = 64 << 10
@@ -172,8 +170,8 @@ func (s *Server) query(ctx context.Context, part format.Part, question protocol.
 	// An application may go on with a query whose caller has left, so that must not free its turn.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxApplicationWait)
 	defer cancel()
-	if oldest := s.oldest(); exact && question.Height < oldest && !s.history.Keeps(question.Height) && !s.landedAt(question.Height) {
-		return answer, prunedBelow(s.answering(ctx, part, question, max(oldest, s.executor.OldestQueryHeight(ctx, part))))
+	if exact && question.Height < s.oldest() && !s.history.Keeps(question.Height) && !s.landedAt(question.Height) {
+		return answer, s.prunedQuery(ctx, part, question, max(question.Height+1, s.executor.OldestQueryHeight(ctx, part)), nil)
 	}
 	c, err := s.history.Certificate(question.Height)
 	if _, pruned := errors.AsType[*history.PrunedError](err); pruned && !exact {
@@ -192,7 +190,7 @@ func (s *Server) query(ctx context.Context, part format.Part, question protocol.
 		if !exact {
 			return answer, err
 		}
-		return answer, prunedBelow(s.answering(ctx, part, question, max(gone.Oldest, s.history.Oldest())))
+		return answer, s.prunedQuery(ctx, part, question, gone.Next, gone)
 	}
 	if err == nil && question.Prove && len(question.Key) > 0 {
 		err = checkProof(sub.Root, question.Key, answer)
@@ -201,38 +199,6 @@ func (s *Server) query(ctx context.Context, part format.Part, question protocol.
 		err = proof.Verify(sub.Root, answer.Reads[i].Key, answer.Reads[i].Value, answer.Reads[i].Proof)
 	}
 	return answer, s.applicationError(err)
-}
-
-// answering returns the first height from least on at which an application answers a question, or the next to be
-// committed if none does. Only the application knows which heights it has skipped, or cannot read for this question,
-// so this asks it: at one height after another, and in a long gap by halving the range, which may pass over
-// some that answer. One that takes only singles is not replayed by checkpoints, and often has no past, so it is halved at once.
-// If it runs out of time, it names the lowest height that has answered, or else the newest.
-func (s *Server) answering(ctx context.Context, part format.Part, question protocol.QueryRequest, least format.Height) format.Height {
-	newest, _ := s.executor.QueryHeight(ctx, part, 0) // The next query meets any fault.
-	question.Prove, question.Keys = false, question.Keys[:min(len(question.Keys), 1)]
-	for tries, known := 0, newest+1; least < known; tries++ {
-		question.Height = least
-		if tries >= maxTriesInTurn || tries > 0 && s.history.Book().Network().Applications[part].SinglesOnly {
-			question.Height += (known - least) / 2
-		}
-		c, err := s.history.Certificate(question.Height)
-		if err != nil {
-			return question.Height
-		}
-		question.Time = c.Manifest.Time // An application may rely on that, or remember its answer.
-		s.budget.Charge(callOf(ctx).debtor(querying), int(queryCost))
-		_, err = s.executor.Query(ctx, part, question)
-		switch gone, ok := errors.AsType[*execute.NotKeptError](err); {
-		case ok:
-			least = max(gone.Oldest, question.Height+1)
-		case err == nil || errors.Is(err, protocol.ErrBadQuery):
-			known = question.Height
-		default:
-			return max(min(known, newest), question.Height)
-		}
-	}
-	return least
 }
 
 // checkProof fails unless an answer proves a key's value. A client takes a false proof
@@ -251,6 +217,9 @@ func (s *Server) applicationError(err error) error {
 	_, turnedAway := errors.AsType[*execute.TurnedAwayError](err)
 	if err == nil || turnedAway || errors.Is(err, protocol.ErrBadQuery) || errors.Is(err, execute.ErrDissenting) {
 		return err
+	}
+	if errors.Is(err, protocol.ErrSetAside) {
+		return errSetAside
 	}
 	s.log.Debug("an application did not answer", "error", err)
 	return errUnavailable

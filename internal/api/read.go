@@ -128,11 +128,11 @@ func (s *Server) certificateFor(ctx context.Context, request *apiv1.GetRootsRequ
 	if err != nil {
 		return nil, err
 	}
-	if oldest := s.oldest(); exact && height < oldest && !s.history.Keeps(height) && !request.GetOfSegment() {
+	if exact && height < s.oldest() && !s.history.Keeps(height) && !request.GetOfSegment() {
 		if s.regains(height) {
 			return nil, errFetchingPast
 		}
-		return nil, prunedBelow(min(oldest, s.history.NextKept(height)))
+		return nil, s.prunedHeight(height)
 	}
 	err = s.awaitHistory(ctx, height, time.Now().Add(maxHeightWait), polling, func() (err error) {
 		if !exact {

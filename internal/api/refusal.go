@@ -43,12 +43,6 @@ func malformed(message string, args ...any) refusal {
 	return refuse(apiv1.ErrorCode_ERROR_CODE_MALFORMED, message, args...)
 }
 
-func prunedBelow(oldest format.Height) refusal {
-	r := refuse(apiv1.ErrorCode_ERROR_CODE_PRUNED, "the oldest height kept here is %d; an archive that ran before then has older ones, but for named queries from before an upgrade", oldest)
-	r.oldest = oldest
-	return r
-}
-
 func forBacklog(code apiv1.ErrorCode, turned *execute.TurnedAwayError) refusal {
 	return refusal{code: code, message: turned.Outcome.Reason, retryAfter: turned.RetryAfter.Round(retryGrain), backlog: true}
 }
@@ -156,8 +150,8 @@ func (s *Server) refusalFor(err error) refusal {
 	if s.isFetching(err) {
 		return errFetchingPast // PRUNED would end whatever follows this node.
 	}
-	if pruned, ok := errors.AsType[*history.PrunedError](err); ok {
-		return prunedBelow(pruned.Oldest)
+	if gone, ok := errors.AsType[*history.PrunedError](err); ok {
+		return s.prunedHeight(gone.Height)
 	}
 	switch {
 	case errors.Is(err, execute.ErrCatchingUp):

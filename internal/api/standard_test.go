@@ -112,6 +112,7 @@ func TestOnlyListedOriginsMayReadReplies(t *testing.T) {
 
 func TestANodeServesItsGenesisAndDescribesEveryCall(t *testing.T) {
 	chain := apitest.NewChain(t, 1)
+	chain.Genesis = withAnInstall(chain.Genesis) // as a node has it that starts after one
 	node := chain.Serve(0, nil)
 	fetch := func(path string) []byte {
 		response := must.Get(chain.HTTPClient().Get(node.URL + path))
@@ -133,4 +134,12 @@ func TestANodeServesItsGenesisAndDescribesEveryCall(t *testing.T) {
 			t.Errorf("the OpenAPI document lacks %s: run .ci/run generate", m.Name())
 		}
 	}
+}
+
+func withAnInstall(g *genesis.Genesis) *genesis.Genesis {
+	book, next := genesis.NewBook(g), g.Charter()
+	next.Start, next.Previous, next.Format = 100, book.HashOf(book.Newest()), genesis.Format
+	next.Applications = append(next.Applications, genesis.NewTenant(genesis.Application{Name: "deposits"}))
+	must.Do(book.Add(next))
+	return book.Network()
 }

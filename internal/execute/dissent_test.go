@@ -170,3 +170,24 @@ func TestTheDissentOfAReplayEndsIfItsHeightsAgreeWhenTheyRunAgain(t *testing.T) 
 		}
 	})
 }
+
+func TestARestartedDissenterKnowsItsHeightAndEvidenceAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		odd := c.nodes[3]
+		odd.restart("a", wrongVault(500))
+		time.Sleep(5 * time.Second)
+		c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		c.decide(0)
+		time.Sleep(5 * time.Second)
+		raised := *odd.Status().Applications[partOf("a")].Alarm
+
+		odd.stop()
+		odd.restart("a", wrongVault(500))
+		odd.process("a").stall(3 * time.Second) // Its replay is slow to come to that height again.
+		odd.start()
+		if s := odd.Status().Applications[partOf("a")]; s.Alarm != nil || s.Dissent == nil || s.Dissent.Height != raised.Height || s.Dissent.Evidence != raised.Evidence {
+			t.Errorf("its alarm was %+v, and before it has raised that again it knows %+v", raised, s.Dissent)
+		}
+	})
+}

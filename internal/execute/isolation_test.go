@@ -416,6 +416,12 @@ func TestMinorityThatDiffersStopsUntilMended(t *testing.T) {
 			t.Errorf("the replay shows %s", comparison)
 		}
 
+		// The program that went wrong repeats its record, so the operator needs the result itself.
+		repeated := must.Get(replica.Replay(t.Context(), c.expectAlarm(odd, 1, ids[1]).Evidence, openVault(t, c.genesis, "a", wrongVault(500))))
+		if run := repeated.SuspectRun; len(repeated.Differences) > 0 || run == nil || run.ID != ids[1] || !strings.Contains(repeated.String(), run.Recorded) {
+			t.Errorf("the replay of the same program shows %s", repeated)
+		}
+
 		odd.restart("a", wrongVault(600))
 		if time.Sleep(5 * time.Second); odd.Ready() {
 			t.Error("a restart without a repair lets it vote")

@@ -92,6 +92,24 @@ func (a *archive) newestHeight() (height format.Height, _ error) {
 	return height, it.Close()
 }
 
+// nextHeight returns the first height above a given one, or zero if the archive has none or cannot tell.
+func (a *archive) nextHeight(height format.Height) format.Height {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	if a.db == nil {
+		return 0
+	}
+	it, err := a.db.NewIter(&pebble.IterOptions{LowerBound: heightKey(heightPrefix, height+1), UpperBound: []byte{heightPrefix + 1}})
+	if err != nil {
+		return 0
+	}
+	defer it.Close()
+	if !it.First() {
+		return 0
+	}
+	return heightOf(it.Key())
+}
+
 // claim notes whose heights the archive holds. The next write makes that durable.
 func (a *archive) claim(identity format.Hash) error {
 	return a.db.Set([]byte(ownerKey), identity[:], pebble.NoSync)

@@ -68,5 +68,34 @@ func (s *Store) notKept(height format.Height) error {
 	if s.committed == nil {
 		return errClosed
 	}
-	return fmt.Errorf("%w: %d; the oldest is %d and the newest %d", protocol.ErrHeightNotKept, height, s.oldest(), s.height())
+	if height > s.height() {
+		return fmt.Errorf("%w: %d; the newest is %d", protocol.ErrHeightNotKept, height, s.height())
+	}
+	return protocol.NotKept(height, s.nextKept(height))
+}
+
+// nextKept returns the first height above a skipped or pruned one that [Store.Read] finds.
+func (s *Store) nextKept(height format.Height) format.Height {
+	next := s.height()
+	consider := func(kept format.Height) {
+		if kept > height {
+			next = min(next, kept)
+		}
+	}
+	for _, k := range s.kept {
+		consider(k.height)
+	}
+	for _, l := range s.leases {
+		consider(l.height)
+	}
+	for _, landmark := range s.landmarks {
+		if landmark.tree != nil {
+			consider(landmark.height)
+		}
+	}
+	if t, found := s.saver.disk.log.since(max(height+1, s.logFloor())); found {
+		consider(t.height)
+		t.release()
+	}
+	return next
 }

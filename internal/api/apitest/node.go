@@ -74,7 +74,12 @@ type Health struct {
 	Trail           format.Height
 	Replaying, Down bool
 	// Skipped, unless nil, tells which heights from Kept on the applications cannot read either.
-	Skipped func(format.Height) bool
+	// With NamesNext they say which they can read next, as the kit does. WhySkipped is what else they say.
+	Skipped    func(format.Height) bool
+	NamesNext  bool
+	WhySkipped error
+	// SetAside is the height below which the applications have set their state aside.
+	SetAside format.Height
 	// Answer, unless nil, is what the applications answer to every query.
 	Answer []byte
 	// Hang, unless nil, holds up the lane, queries and dry runs until it is closed.
@@ -291,11 +296,18 @@ func (x executor) Query(ctx context.Context, _ format.Part, request protocol.Que
 	if at := x.health.Load().LateAt; at != 0 && request.Height == at {
 		return protocol.QueryResponse{}, context.DeadlineExceeded
 	}
+	if request.Height < x.health.Load().SetAside {
+		return protocol.QueryResponse{}, protocol.ErrSetAside
+	}
 	if oldest := x.health.Load().Kept; request.Height < oldest {
-		return protocol.QueryResponse{}, &execute.NotKeptError{Oldest: oldest}
+		return protocol.QueryResponse{}, &execute.NotKeptError{Next: oldest}
 	}
 	if skipped := x.health.Load().Skipped; skipped != nil && skipped(request.Height) {
-		return protocol.QueryResponse{}, &execute.NotKeptError{Oldest: request.Height + 1}
+		next := request.Height + 1
+		for x.health.Load().NamesNext && next < x.Height() && skipped(next) {
+			next++
+		}
+		return protocol.QueryResponse{}, &execute.NotKeptError{Next: next, Cause: x.health.Load().WhySkipped}
 	}
 	if answer := x.health.Load().Answer; answer != nil {
 		return protocol.QueryResponse{Value: answer}, nil

@@ -170,6 +170,7 @@ type network struct {
 	IntervalMs   int64       `json:"intervalMs"`
 	Applications []string    `json:"applications"`
 	SinglesOnly  []string    `json:"singlesOnly,omitempty"` // those that are asked in their own bytes
+	Assets       []string    `json:"assets,omitempty"`      // that the genesis lists
 	Validators   []validator `json:"validators"`            // as they are or soon will be
 	Former       []former    `json:"former,omitempty"`      // the newest first
 }
@@ -191,7 +192,7 @@ type validator struct {
 func (p *page) network(*http.Request) (network, error) {
 	n := network{IntervalMs: p.Genesis.BlockInterval.Milliseconds()}
 	for _, app := range p.History.Book().Network().Applications {
-		n.Applications = append(n.Applications, app.Name)
+		n.Applications, n.Assets = append(n.Applications, app.Name), append(n.Assets, app.Issues...)
 		if app.SinglesOnly && !p.takesCalls(app.Name) {
 			n.SinglesOnly = append(n.SinglesOnly, app.Name)
 		}

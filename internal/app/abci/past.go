@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -52,6 +53,12 @@ func (a *Adapter) pastDir() string {
 		highest++
 	}
 	return name(highest)
+}
+
+// hasSetAside reports whether the adapter's directory has any earlier state.
+func (a *Adapter) hasSetAside() bool {
+	entries, _ := os.ReadDir(a.config.statesDir())
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return strings.HasPrefix(entry.Name(), "past.") })
 }
 
 // isPast reports whether an old state must be kept: [Adapter.keepJournal] has made its directory.

@@ -196,8 +196,10 @@ func TestAnArchiveReadsAnABCIApplicationsPastAfterAnImport(t *testing.T) {
 	r.wantRead(1, "2")
 	source.advance(5)
 	check(t, r.importFrom(source, bytes.Clone))
-	if _, err := r.Query(t.Context(), protocol.QueryRequest{Height: 1, Key: []byte("height")}); errors.Is(err, protocol.ErrHeightNotKept) {
+	if _, err := r.Query(t.Context(), protocol.QueryRequest{Height: 1, Key: []byte("height")}); errors.Is(err, protocol.ErrSetAside) {
 		bug.Errorf("height 1 is refused")
+	} else if err != nil {
+		t.Errorf("height 1 is on its disk, and it says: %v", err)
 	}
 }
 

@@ -17,7 +17,7 @@ func (i Info) CheckQuery(q QueryRequest) error {
 	case len(q.Key) > 0 || len(q.Keys) > 0:
 		return nil
 	case q.Height < i.RulesFrom || q.Rules < i.OldestRules:
-		return fmt.Errorf("%w: an earlier release had the rules of that height", ErrHeightNotKept)
+		return ErrRulesNotKept
 	}
 	return i.CheckRules(q.Rules)
 }

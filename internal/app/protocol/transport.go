@@ -40,6 +40,7 @@ var statusCodes = []struct {
 }{
 	{ErrUnknownVersion, codes.NotFound},
 	{ErrHeightNotKept, codes.OutOfRange},
+	{ErrSetAside, codes.Aborted},
 	{ErrBadChunk, codes.DataLoss},
 	{ErrBadQuery, codes.InvalidArgument},
 	{ErrTraceTooLarge, codes.ResourceExhausted},

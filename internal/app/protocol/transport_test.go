@@ -311,3 +311,23 @@ func TestAStopDuringTheStartDoesNotCallAnAbandonedSocketBusy(t *testing.T) {
 		t.Error("the socket seems in use")
 	}
 }
+
+func TestTheReasonsForAHeightsRefusalCross(t *testing.T) {
+	query := QueryRequest{Height: 3, Key: []byte("key")}
+	if _, err := connect(t, echo{err: NotKept(3, 70)}).Query(t.Context(), query); NextHeight(err) != 70 {
+		t.Errorf("the next height is lost from: %v", err)
+	}
+	if _, err := connect(t, echo{err: ErrSetAside}).Query(t.Context(), query); !errors.Is(err, ErrSetAside) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAProofFromAnApplicationThatGivesNoneIsABadQuery(t *testing.T) {
+	client := connect(t, echo{})
+	must.Get(client.Info(t.Context()))
+	for _, q := range []QueryRequest{{Key: []byte("key"), Prove: true}, {Keys: [][]byte{[]byte("key")}, Prove: true}} {
+		if _, err := client.Query(t.Context(), q); !errors.Is(err, ErrBadQuery) || !strings.Contains(err.Error(), "gives no proofs") {
+			t.Errorf("%+v: %v", q, err)
+		}
+	}
+}

@@ -123,14 +123,16 @@ type Comparison struct {
 	Height      format.Height `json:"height"`
 	// Recorded is the root that the alarm's run reached, and Replayed the one
 	// reached now. Committed is the network's, if it decided one.
-	Recorded    format.Hash  `json:"recorded_root"`
-	Replayed    format.Hash  `json:"replayed_root"`
-	Committed   format.Hash  `json:"committed_root,omitzero"`
-	Suspect     format.ID    `json:"first_transaction_differing_from_peers,omitzero"`
+	Recorded  format.Hash `json:"recorded_root"`
+	Replayed  format.Hash `json:"replayed_root"`
+	Committed format.Hash `json:"committed_root,omitzero"`
+	Suspect   format.ID   `json:"first_transaction_differing_from_peers,omitzero"`
+	// SuspectRun is what came of that transaction here, which an operator compares with a peer's.
+	SuspectRun  *Difference  `json:"run_of_that_transaction,omitempty"`
 	Differences []Difference `json:"differences"`
 }
 
-// A Difference is a transaction whose replay is not as recorded.
+// A Difference is a transaction with its result as recorded, and as replayed.
 type Difference struct {
 	ID       format.ID `json:"id"`
 	Calls    []string  `json:"calls"`
@@ -174,8 +176,12 @@ func Replay(ctx context.Context, path string, app protocol.Application) (Compari
 		version = response.Version
 		c.Recorded, c.Replayed = s.Root, response.Root
 		for i, result := range response.Results {
-			if r := s.Items[i]; r.Effects != result.Effects || r.Outputs != bundle.Digest(response.Results[i:i+1]) {
+			r := s.Items[i]
+			if r.Effects != result.Effects || r.Outputs != bundle.Digest(response.Results[i:i+1]) {
 				c.Differences = append(c.Differences, difference(r, result))
+			}
+			if r.ID == c.Suspect && c.SuspectRun == nil {
+				c.SuspectRun = new(difference(r, result))
 			}
 		}
 	}
@@ -211,15 +217,24 @@ func (c Comparison) String() string {
 	if c.Committed != (format.Hash{}) {
 		fmt.Fprintf(&b, "  committed root  %s (the replay reaches it: %t)\n", c.Committed, c.Committed == c.Replayed)
 	}
-	if c.Suspect != (format.ID{}) {
-		fmt.Fprintf(&b, "The recorded run first differed from a peer's on transaction %s.\n", c.Suspect)
+	if c.Recorded == c.Replayed {
+		b.WriteString("A root covers only the state. Validators must also agree on each result, including the text of a rejection.\n")
+	}
+	if c.SuspectRun != nil {
+		fmt.Fprintf(&b, "The recorded run first differed from a peer's on this transaction. Compare its result with a peer's replay.\n%s\n", c.SuspectRun)
 	}
 	fmt.Fprintf(&b, "%d transactions replay differently from the record.\n", len(c.Differences))
 	for _, d := range c.Differences[:min(len(c.Differences), shown)] {
-		fmt.Fprintf(&b, "\n%s\n  %s\n  recorded  %s\n  replayed  %s\n", d.ID, strings.Join(d.Calls, "; "), d.Recorded, d.Replayed)
-		for _, write := range d.Writes {
-			fmt.Fprintf(&b, "    %s\n", write)
-		}
+		b.WriteString(d.String())
+	}
+	return b.String()
+}
+
+func (d Difference) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "\n%s\n  %s\n  recorded  %s\n  replayed  %s\n", d.ID, strings.Join(d.Calls, "; "), d.Recorded, d.Replayed)
+	for _, write := range d.Writes {
+		fmt.Fprintf(&b, "    %s\n", write)
 	}
 	return b.String()
 }

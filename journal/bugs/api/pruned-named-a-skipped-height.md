@@ -25,7 +25,7 @@ Nothing can show that a height which is yet to come will answer: a busy ABCI app
 
 **A slow search.** One that ran out of time named the height that it was trying, which a model-run test once found pruned. It now names the lowest that has answered, or else the newest: `TestASearchThatRunsOutOfTimeNamesNoHeightThatIsPruned`.
 
-**Still open.** After a slow search, a gap of over 64 heights, or one that slow commits have left in a `singles_only` application, the height that is named answers, but need not be the first that does.
+**What stayed open, until [applications named their next height](untrue-words.md).** After a slow search, a gap of over 64 heights, or one that slow commits have left in a `singles_only` application, the height that is named answers, but need not be the first that does.
 `TestAPrunedQueryNamesTheFirstHeightThatAnswersAfterALongGap` is expected to fail. In an archive, the node also passes over what history holds below its newest gap.
 A refusal says nothing of the next height, so an exact search must try each in turn, and a gap may be as long as an application's whole past.
 The cure is for the application to name its next height when it refuses, which changes its protocol.

@@ -3,6 +3,7 @@
 
 import {accountLink, byId, card, fill, heightLink, html, number, plural, readable, short} from './dom.js';
 import {compose} from './compose.js';
+import {holdingKeys, withoutUnknownAssets} from './holdings.js';
 import {accepts} from './label.js';
 import {call, get, persist} from './persist.js';
 import {transactions} from './figures.js';
@@ -181,19 +182,28 @@ function query(application, kind, text) {
 }
 
 // The node knows no application's keys. The page asks each for the one that is
-// customary, and state lets a person ask for any other.
+// customary, and for its holdings. The view of state lets a person ask for any other.
 async function account(typed, parameters) {
   if (!/^([0-9a-f]{64}|mb[pk]?1\w+)$/i.test(typed)) throw new Error('An account is mb1…, or @ and 64 hexadecimal digits. “megablock keys” lists your own.');
   const address = (await import('./client.js')).Address.parse(typed).hex;
   const asked = network.applications.filter(name => !network.singlesOnly?.includes(name));
-  const answers = await Promise.all(asked.map(name => query(name, 'key', `account @${address}`).catch(error => error)));
-  const absent = asked.filter((_, i) => !(answers[i] instanceof Error || answers[i].value));
-  const shown = answers.map(answer => html('div', value(answer)));
-  const reads = asked.map((application, i) => ({application, key: `account @${address}`, answer: answers[i], show: proven => fill(shown[i], value(proven))}));
+  const holdings = await holdingKeys(network, asked, address);
+  const reads = await Promise.all([...asked.map(application => ({application, key: `account @${address}`})), ...holdings.keys].map(async read => {
+    const answer = await query(read.application, 'key', read.key).catch(error => error);
+    const shown = html('div');
+    const show = known => fill(shown, value(withoutUnknownAssets(network, known)));
+    show(answer);
+    return {...read, answer, shown, show};
+  }));
+  const found = name => reads.filter(({application, answer}) => application === name && (answer instanceof Error || answer.value));
+  const absent = asked.filter(name => found(name).length === 0);
   return [card(html('h1', 'Account'), html('p', html('code', `@${address}`)),
-    html('dl', asked.map((name, i) => !absent.includes(name) && [html('dt', name),
-      html('dd', shown[i], answers[i].height && html('p.quiet', 'at height ', heightLink(answers[i].height)))])),
-    html('p.quiet.note', 'These are the fields under the key “account @…”. ', absent.length > 0 && `There is none in ${absent.join(', ')}. `,
+    html('dl', asked.map(name => found(name).length > 0 && [html('dt', name),
+      html('dd', found(name).map(({shown, answer}) => [shown, answer.height && html('p.quiet', 'at height ', heightLink(answer.height))]))])),
+    !holdings.whole && html('p.warn.note', 'Not all of this account’s history could be read, so it may hold further assets that applications have issued. ',
+      'Search for one by its name, as in “ledger holding @… bonds-XS2”.'),
+    html('p.quiet.note', 'These are the fields under the key “account @…”, and the holdings of each asset that the genesis or the account’s history names. ',
+      absent.length > 0 && `There is none in ${absent.join(', ')}. `,
       'For another key or a query, search for an application’s name followed by it.'), verifyReads(reads.filter(read => !(read.answer instanceof Error)))),
   history(address, parameters.get('before') ?? undefined)];
 }

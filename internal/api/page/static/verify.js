@@ -58,7 +58,7 @@ function sameCall(sdk, shown, proven) {
   }
 }
 
-const bytesOf = base64 => Uint8Array.from(atob(base64), c => c.charCodeAt(0));
+export const bytesOf = base64 => Uint8Array.from(atob(base64), c => c.charCodeAt(0));
 
 // provenBody returns the transaction of a receipt. A node that serves no history, as without a quorum, has sent its bytes.
 async function provenBody(sdk, client, t, receipt) {
