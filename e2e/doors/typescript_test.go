@@ -26,7 +26,7 @@ func needTypeScript(t *testing.T) {
 	if _, err := os.Stat(typescript + "/node_modules"); err != nil {
 		t.Skip("run npm ci in clients/typescript")
 	}
-	if Prebuilt != "" { // Another test's process may be reading the compiled files.
+	if os.Getenv("MEGABLOCK_TEST_TYPESCRIPT") == "compiled" { // .ci/run has done it, and other tests may be reading the files.
 		return
 	}
 	if output, err := compile(); err != nil {

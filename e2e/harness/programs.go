@@ -31,15 +31,15 @@ func preparePrograms() (cleanUp func()) {
 	return func() { _ = os.RemoveAll(ownDir) }
 }
 
-// Prebuilt is the path of the program under test if .ci/run has built it, and has compiled the TypeScript client.
-// Each test then has a process of its own, and all of those would otherwise queue for one build.
-var Prebuilt = os.Getenv("MEGABLOCK_TEST_PROGRAM")
+// prebuilt is the path of the program under test if .ci/run has built it. Each test then has
+// a process of its own, and all of those would otherwise queue for one build.
+var prebuilt = os.Getenv("MEGABLOCK_TEST_PROGRAM")
 
 // Megablock returns the path of the program under test. The first call builds it.
 var Megablock = sync.OnceValue(func() string {
-	if Prebuilt != "" {
+	if prebuilt != "" {
 		own := filepath.Join(ownDir, "megablock")
-		must.Do(os.Link(Prebuilt, own))
+		must.Do(os.Link(prebuilt, own))
 		return own
 	}
 	must.Do(dependOnSources())

@@ -71,18 +71,12 @@ func summarize(jobs []*job, outcomes map[*job]outcome, took time.Duration) (stri
 		}
 	}
 
-	rank := map[string]int{"skip": 1, "pass": 2, "fail": 3}
-	verdicts := map[string]result{}
-	for _, r := range all {
-		if id := r.pkg + " " + r.name; rank[r.verdict] >= rank[verdicts[id].verdict] {
-			verdicts[id] = r.result
-		}
-	}
+	verdicts := verdictsOf(all)
 	counts := map[string]int{}
-	text.WriteString("== Tests that every run skipped\n")
+	text.WriteString("== Tests that every run skipped, in whole or in part\n")
 	for _, id := range slices.Sorted(maps.Keys(verdicts)) {
 		r := verdicts[id]
-		if counts[r.verdict]++; r.verdict == "skip" && counts["skip"] <= 30 {
+		if counts[r.verdict]++; r.skipped != "" && counts["skip"] <= 30 {
 			fmt.Fprintf(&text, "%s: %s\n", r.name, r.skipped)
 		}
 	}
@@ -109,6 +103,24 @@ func summarize(jobs []*job, outcomes map[*job]outcome, took time.Duration) (stri
 	}
 	fmt.Fprintf(&text, "%d passed, %d failed, %d skipped\n", counts["pass"], counts["fail"]+notRun, counts["skip"])
 	return text.String(), passed
+}
+
+// verdictsOf returns one result for each test: a failure if it has one, and otherwise that of the run that did most.
+func verdictsOf(all []record) map[string]result {
+	rank := func(r result) int {
+		if r.verdict == "pass" && r.skipped != "" {
+			return 2
+		}
+		return map[string]int{"skip": 1, "pass": 3, "fail": 4}[r.verdict]
+	}
+	verdicts := map[string]result{}
+	for _, r := range all {
+		// Among equals a test's own job knows best, since go test -short only says that a test is slow.
+		if id := r.pkg + " " + r.name; rank(r.result) > rank(verdicts[id]) || rank(r.result) == rank(verdicts[id]) && r.job.test != nil {
+			verdicts[id] = r.result
+		}
+	}
+	return verdicts
 }
 
 func (r record) howToRepeat() string {
