@@ -18,9 +18,8 @@ const (
 	networksVariable = "MEGABLOCK_TEST_NETWORKS"
 	disksVariable    = "MEGABLOCK_TEST_DISKS"
 
-	// The tests in packageTests install the package that the release stage leaves at debianPackage.
-	packageTests  = "e2e/doors/package_test.go"
-	debianPackage = reportDir + "/megablock.deb"
+	// The tests in packageTests install the Debian package that the release stage has built.
+	packageTests = "e2e/doors/package_test.go"
 
 	// timeout only turns a hang into a failure with stacks.
 	timeout = "60m"
@@ -53,6 +52,7 @@ func (p *planner) plan(packages []*goPackage, tests []*test) []*job {
 	p.step("lint", true, 8, p.install("node"), p.compile(".", false))
 	p.step("model", p.changed("spec"), 3)
 	release := p.step("release", p.changed(".goreleaser.yaml", "deploy", packageTests), 6, p.compile(".", false))
+	debianPackage := filepath.Join(p.work, "megablock.deb")
 	release.args, release.vital = append(release.args, debianPackage), true
 	p.trial("smoke", "workloads/smoke.json")
 	p.trial("byzantine", "workloads/short/byzantine.json")
@@ -67,7 +67,8 @@ func (p *planner) plan(packages []*goPackage, tests []*test) []*job {
 		byModule[t.pkg.module] = append(byModule[t.pkg.module], t)
 		p.test(t)
 		if t.file == packageTests {
-			j := p.run(t, "-package ../../"+debianPackage, false)
+			j := p.run(t, "-package", false)
+			j.args = append(j.args, debianPackage)
 			j.stage, j.inGate, j.after = release.stage, release.inGate, append(j.after, release)
 		}
 	}
