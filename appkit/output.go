@@ -1,6 +1,7 @@
 package appkit
 
 import (
+	"bytes"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -67,6 +68,14 @@ func Returning[A, R any](run func(*Leg, A) (R, error)) func(*Leg) error {
 	}
 }
 
+// Return adds values to the leg's output, for a method that has no fixed list of them. Others use [Returning].
+func (l *Leg) Return(values ...format.Value) error {
+	if l.output.call == nil {
+		return nil
+	}
+	return l.output.keepValues(format.Values(values).Append(nil))
+}
+
 // keepValues returns encoded values, of which a list has made several.
 func (o *output) keepValues(encoded []byte) error {
 	for len(encoded) > 0 {
@@ -97,6 +106,17 @@ func NewEvent[E any](name string) *Event[E] {
 		panic(fmt.Sprintf("appkit: %q cannot name an event", name))
 	}
 	return &Event[E]{name, format.EncodeCall(name), layoutOf[E]()}
+}
+
+// Encode returns an event as [Event.Emit] would add it.
+func (e *Event[E]) Encode(event E) []byte { return e.fields.append(bytes.Clone(e.prefix), &event) }
+
+// Parse decodes one of the events of [format.Output.Lists], and reports whether it is of this kind.
+func (e *Event[E]) Parse(encoded []byte) (event E, ok bool) {
+	if fields, named := bytes.CutPrefix(encoded, e.prefix); named {
+		return e.fields.decode(fields)
+	}
+	return event, false
 }
 
 // Emit adds an event to the leg's output, which the receipt proves if the transaction applies.

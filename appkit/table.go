@@ -169,5 +169,8 @@ func NewCell[R any](name string) Cell[R] { return Cell[R]{NewTable[struct{}, R](
 // Get returns a copy of the record, or the zero record if none was ever set.
 func (c Cell[R]) Get(r Reader) R { return c.table.Get(r, struct{}{}) }
 
+// Parse decodes a value that a client has read.
+func (c Cell[R]) Parse(value []byte) (R, error) { return c.table.Parse(value) }
+
 // Set stores record.
 func (c Cell[R]) Set(w Writer, record R) { c.table.Set(w, struct{}{}, record) }

@@ -29,6 +29,9 @@ type HistoryQuery struct {
 	Cursor      format.Cursor
 	NewestFirst bool
 	Limit       int // 20 by default
+	// Wait lets the node hold an empty page for up to two seconds, until there is an entry. Unlike
+	// [Client.Subscribe], a reader that pages so learns when it has all of a height.
+	Wait bool
 }
 
 func (q HistoryQuery) limit() int { return cmp.Or(max(q.Limit, 0), defaultHistoryEntries) }
@@ -54,7 +57,7 @@ type HistoryPage struct {
 
 // History returns a page of a history. Any node can go on from any other's. It ignores [ReadOptions.Height].
 func (c *Client) History(ctx context.Context, q HistoryQuery, o ReadOptions) (*HistoryPage, error) {
-	return c.history(ctx, q, false, o)
+	return c.history(ctx, q, q.Wait, o)
 }
 
 func (c *Client) history(ctx context.Context, q HistoryQuery, wait bool, o ReadOptions) (*HistoryPage, error) {

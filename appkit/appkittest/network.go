@@ -144,10 +144,11 @@ type Write struct {
 // Run executes a single or a bundle. It returns the outcome and, if the
 // transaction applied, its writes.
 func (n *Network) Run(sender string, legs ...format.Leg) (format.Outcome, []Write) {
-	return n.run(sender, format.Draft{Legs: legs})
+	return n.RunDraft(sender, format.Draft{Legs: legs})
 }
 
-func (n *Network) run(sender string, draft format.Draft) (format.Outcome, []Write) {
+// RunDraft is [Network.Run] for a transaction with sections, such as feeds.
+func (n *Network) RunDraft(sender string, draft format.Draft) (format.Outcome, []Write) {
 	n.height++
 	n.outputs, draft.Expiry = nil, n.height
 	tx := must(draft.Blank(n.Address(sender)))

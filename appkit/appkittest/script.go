@@ -14,6 +14,7 @@ import (
 
 // Send is [Network.Run] with legs as text, such as "ledger transfer @bob USD 100".
 // One that begins with "as @NAME" acts for that account, as if it had signed too.
+// An argument such as %1.0 is fed, with value 0 of those that leg 1 returns.
 func (n *Network) Send(sender string, legs ...string) format.Outcome {
 	var (
 		draft format.Draft
@@ -27,10 +28,27 @@ func (n *Network) Send(sender string, legs ...string) format.Outcome {
 		if !slices.Contains(names, name) {
 			names, draft.Parties = append(names, name), append(draft.Parties, format.OneKey(n.Address(name)).Party())
 		}
-		draft.Legs, draft.Actors = append(draft.Legs, n.parse(leg)), append(draft.Actors, uint8(slices.Index(names, name)))
+		draft.Actors = append(draft.Actors, uint8(slices.Index(names, name)))
+		n.addLeg(&draft, leg)
 	}
-	outcome, _ := n.run(sender, draft)
+	outcome, _ := n.RunDraft(sender, draft)
 	return outcome
+}
+
+func (n *Network) addLeg(draft *format.Draft, text string) {
+	words := strings.Fields(text)
+	isFed := func(word string) bool { return strings.HasPrefix(word, "%") }
+	draft.Legs = append(draft.Legs, n.parse(strings.Join(slices.DeleteFunc(slices.Clone(words), isFed), " ")))
+	signed := 0
+	for _, word := range words[2:] {
+		if !isFed(word) {
+			signed++
+			continue
+		}
+		var from, value int
+		must(fmt.Sscanf(word, "%%%d.%d", &from, &value))
+		draft.Feeds = append(draft.Feeds, must(format.FeedAt(draft.Legs, len(draft.Legs)-1, signed, from, value)))
+	}
 }
 
 // Read returns the record under a key such as "ledger account @bob" as text, or

@@ -19,6 +19,8 @@ func vary(t *testing.T, path string, v reflect.Value, check func(path string)) {
 		v.Set(was)
 	}
 	switch kind := v.Kind(); {
+	case v.Type() == reflect.TypeFor[Place]():
+		try(reflect.ValueOf(Place{Tx: new(format.Tx)}))
 	case kind == reflect.Struct:
 		for i := range v.NumField() {
 			vary(t, path+"."+v.Type().Field(i).Name, v.Field(i), check)
@@ -50,7 +52,7 @@ func TestWorkIsReusedForNoRequestThatDiffersInAnyField(t *testing.T) {
 		return ExecuteRequest{
 			FreeGrowth: new(uint64(1)),
 			Release:    []Version{1},
-			Items:      []Item{{Legs: []Leg{{Call: []byte{1}, Purse: purse, Sender: new(format.Address)}}, LegGrowth: new(uint64)}},
+			Items:      []Item{{Legs: []Leg{{Call: []byte{1}, Purse: purse, Sender: new(format.Address), Context: []byte{1}}}, LegGrowth: new(uint64)}},
 		}
 	}
 	first, twin := sample(), sample()

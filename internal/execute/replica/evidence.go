@@ -35,17 +35,18 @@ type stepRecord struct {
 
 // Purses are kept in their own encoding, since an obligation's terms need not be text.
 type itemRecord struct {
-	ID      format.ID               `json:"id"`
-	Sender  format.Address          `json:"sender"`
-	Senders map[int]*format.Address `json:"senders,omitempty"` // of the legs that act for another
-	Calls   [][]byte                `json:"calls"`
-	Purses  [][]byte                `json:"purses"`
-	Single  bool                    `json:"single,omitempty"`
-	Undo    bool                    `json:"undo,omitempty"`
-	Growth  *uint64                 `json:"growth,omitempty"` // that was bought
-	Result  string                  `json:"result"`
-	Outputs format.Hash             `json:"outputs"`
-	Effects uint32                  `json:"effects"`
+	ID       format.ID               `json:"id"`
+	Sender   format.Address          `json:"sender"`
+	Senders  map[int]*format.Address `json:"senders,omitempty"` // of the legs that act for another
+	Calls    [][]byte                `json:"calls"`
+	Purses   [][]byte                `json:"purses"`
+	Contexts map[int][]byte          `json:"contexts,omitempty"` // of a bundle's legs
+	Single   bool                    `json:"single,omitempty"`
+	Undo     bool                    `json:"undo,omitempty"`
+	Growth   *uint64                 `json:"growth,omitempty"` // that was bought
+	Result   string                  `json:"result"`
+	Outputs  format.Hash             `json:"outputs"`
+	Effects  uint32                  `json:"effects"`
 }
 
 func (e *evidence) addStep(t *Task, results []protocol.Result, root format.Hash) {
@@ -55,8 +56,11 @@ func (e *evidence) addStep(t *Task, results []protocol.Result, root format.Hash)
 			ID: t.id(i), Sender: item.Sender, Single: item.Single, Undo: item.Undo, Growth: item.LegGrowth,
 			Result: describe(results[i]), Outputs: bundle.Digest(results[i : i+1]), Effects: results[i].Effects,
 		}
-		r.Senders = map[int]*format.Address{}
+		r.Senders, r.Contexts = map[int]*format.Address{}, map[int][]byte{}
 		for j, leg := range item.Legs {
+			if encoded := leg.EncodedContext(); encoded != nil {
+				r.Contexts[j] = encoded
+			}
 			if leg.Sender != nil {
 				r.Senders[j] = leg.Sender
 			}
@@ -110,7 +114,7 @@ func (s stepRecord) request(parent protocol.Version) (protocol.ExecuteRequest, e
 			if err != nil {
 				return request, fmt.Errorf("transaction %s: %w", r.ID, err)
 			}
-			item.Legs = append(item.Legs, protocol.Leg{Call: call, Purse: purse, Sender: r.Senders[i]})
+			item.Legs = append(item.Legs, protocol.Leg{Call: call, Purse: purse, Sender: r.Senders[i], Context: r.Contexts[i]})
 		}
 		request.Items = append(request.Items, item)
 	}

@@ -104,6 +104,8 @@ type InfoResponse struct {
 	// It has lost the committed state, and knows only its height and root. The node
 	// asks it for nothing but an Import of a later height.
 	NeedsSnapshot bool `protobuf:"varint,20,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
+	// Asks for the context of each leg of a bundle.
+	Context       bool `protobuf:"varint,21,opt,name=context,proto3" json:"context,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +276,13 @@ func (x *InfoResponse) GetLeaps() bool {
 func (x *InfoResponse) GetNeedsSnapshot() bool {
 	if x != nil {
 		return x.NeedsSnapshot
+	}
+	return false
+}
+
+func (x *InfoResponse) GetContext() bool {
+	if x != nil {
+		return x.Context
 	}
 	return false
 }
@@ -607,7 +616,10 @@ type Leg struct {
 	Call  []byte                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
 	Purse *Purse                 `protobuf:"bytes,2,opt,name=purse,proto3" json:"purse,omitempty"`
 	// The account that the leg acts for, unless it is the item's sender.
-	Sender        []byte `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
+	Sender []byte `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
+	// Describes the leg's bundle, as docs/reference/encoding.md says. It is sent from
+	// charter format 4 on, if InfoResponse.context asks for it, and never for a single.
+	Context       []byte `protobuf:"bytes,4,opt,name=context,proto3" json:"context,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,6 +671,13 @@ func (x *Leg) GetPurse() *Purse {
 func (x *Leg) GetSender() []byte {
 	if x != nil {
 		return x.Sender
+	}
+	return nil
+}
+
+func (x *Leg) GetContext() []byte {
+	if x != nil {
+		return x.Context
 	}
 	return nil
 }
@@ -2066,7 +2085,7 @@ var File_megablock_application_v1_application_proto protoreflect.FileDescriptor
 const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\n" +
 	"*megablock/application/v1/application.proto\x12\x18megablock.application.v1\"\r\n" +
-	"\vInfoRequest\"\xed\x04\n" +
+	"\vInfoRequest\"\x87\x05\n" +
 	"\fInfoResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x18\n" +
@@ -2090,7 +2109,8 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\x06schema\x18\x11 \x01(\fR\x06schema\x12\x1b\n" +
 	"\tmany_keys\x18\x12 \x01(\bR\bmanyKeys\x12\x14\n" +
 	"\x05leaps\x18\x13 \x01(\bR\x05leaps\x12%\n" +
-	"\x0eneeds_snapshot\x18\x14 \x01(\bR\rneedsSnapshot\"'\n" +
+	"\x0eneeds_snapshot\x18\x14 \x01(\bR\rneedsSnapshot\x12\x18\n" +
+	"\acontext\x18\x15 \x01(\bR\acontext\"'\n" +
 	"\x0fDescribeRequest\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\x04R\x05rules\"*\n" +
 	"\x10DescribeResponse\x12\x16\n" +
@@ -2119,11 +2139,12 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\x04undo\x18\x04 \x01(\bR\x04undo\x12\"\n" +
 	"\n" +
 	"leg_growth\x18\x05 \x01(\x04H\x00R\tlegGrowth\x88\x01\x01B\r\n" +
-	"\v_leg_growth\"h\n" +
+	"\v_leg_growth\"\x82\x01\n" +
 	"\x03Leg\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\fR\x04call\x125\n" +
 	"\x05purse\x18\x02 \x01(\v2\x1f.megablock.application.v1.PurseR\x05purse\x12\x16\n" +
-	"\x06sender\x18\x03 \x01(\fR\x06sender\"\x85\x01\n" +
+	"\x06sender\x18\x03 \x01(\fR\x06sender\x12\x18\n" +
+	"\acontext\x18\x04 \x01(\fR\acontext\"\x85\x01\n" +
 	"\x05Purse\x124\n" +
 	"\x05coins\x18\x01 \x03(\v2\x1e.megablock.application.v1.CoinR\x05coins\x12F\n" +
 	"\vobligations\x18\x02 \x03(\v2$.megablock.application.v1.ObligationR\vobligations\"4\n" +
