@@ -94,7 +94,7 @@ var scaleEdits = []edit{
 	constant("internal/lane/intake.go", "handOffWeight", "4 * txWeight"),
 	constant("internal/lane/verify.go", "provenSlots", "1 << 6"),
 	constant("internal/lane/pool.go", "cacheWeight", "4096"),
-	constant("internal/execute/replica/drive.go", "checkpointHeights", "3"),
+	constant("internal/execute/replica/state.go", "checkpointHeights", "3"),
 	constant("genesis/genesis.go", "leastReadHeights", "4"),
 	constant("genesis/genesis.go", "leastReadTime", "time.Duration(0)"),
 	constant("internal/execute/replica/session.go", "sealApartItems", "3"),

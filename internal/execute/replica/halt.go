@@ -14,35 +14,36 @@ const maxDrains = 5
 // drain has an application that cannot undo work run all that stays queued after the halt height.
 // Other copies may have run any of it before the upgrade, and keep those results. So all must run it by the
 // same rules. Any other application runs it after the upgrade, having saved nothing that is unsettled.
-func (r *Replica) drain(s *session) error {
-	if r.SinglesOnly && s.rulesFrom <= r.haltHeight {
+func (d *driver) drain() error {
+	s := d.session
+	if d.SinglesOnly && d.info.RulesFrom <= d.haltHeight {
 		// The node's own backlog will not do, since its history may have passed the halt height.
-		tasks, err := r.node.Queued(r.haltHeight, r.Part)
+		tasks, err := d.node.Queued(d.haltHeight, d.Part)
 		if err != nil {
 			return fmt.Errorf("read the backlog of the halt height: %w", err)
 		}
 		if len(tasks) > 0 {
-			r.log.Info("the halt waits for the application to run what is ordered and not settled", "segments", len(tasks))
+			d.log.Info("the halt waits for the application to run what is ordered and not settled", "segments", len(tasks))
 		}
-		r.mu.Lock()
+		d.mu.Lock()
 		end := last(s.head, s.need(tasks))
-		r.mu.Unlock()
+		d.mu.Unlock()
 		select {
 		case <-end.done:
 		case <-end.ctx.Done():
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			if r.failedDrains++; r.failedDrains == maxDrains {
-				r.log.Warn("the halt leaves that work to the next program, since this one keeps failing on it")
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			if d.failedDrains++; d.failedDrains == maxDrains {
+				d.log.Warn("the halt leaves that work to the next program, since this one keeps failing on it")
 			}
-			r.changed.Fire()
+			d.changed.Fire()
 			return end.ctx.Err()
 		}
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	s.drained, r.failedDrains = true, 0
-	r.changed.Fire()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	s.drained, d.failedDrains, d.phase = true, 0, halted
+	d.changed.Fire()
 	return nil
 }
 

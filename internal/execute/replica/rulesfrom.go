@@ -39,48 +39,48 @@ func (r *Replica) RulesFrom() (format.Height, error) {
 var errOtherRules = errors.New("its program lacks the rules of the heights before an upgrade")
 
 // informed returns the process, with what the validators have told of its rules.
-func (r *Replica) informed() protocol.Application {
-	if r.told.rulesFrom == 0 {
-		return r.process
+func (d *driver) informed() protocol.Application {
+	if d.told.rulesFrom == 0 {
+		return d.process
 	}
-	return r.told
+	return d.told
 }
 
 // hasOtherRules reports whether a height on which the copy differs is excused, since it was run before an upgrade.
 // The session must then end, and the next takes the program for one that lacks the rules.
-func (r *Replica) hasOtherRules(s *session, height format.Height) bool {
+func (d *driver) hasOtherRules(s *session, height format.Height) bool {
 	// A validator that differs on a current height must stop voting at once. A follower has time to ask.
-	if r.askRulesFrom == nil || r.dissenting() != 0 || r.peers != nil && height > max(s.foundAt, r.node.Missed()) {
+	if d.askRulesFrom == nil || d.dissenting() != 0 || d.peers != nil && height > max(s.foundAt, d.node.Missed()) {
 		return false
 	}
-	from := r.inquire(s.ctx, height)
+	from := d.inquire(s.ctx, height)
 	if from == 0 {
 		return s.ctx.Err() != nil // The next session asks again.
 	}
-	if from > r.haltHeight { // Its operator runs the earlier program already.
-		return r.runAnew(s, height)
+	if from > d.haltHeight { // Its operator runs the earlier program already.
+		return d.runAnew(s, height)
 	}
-	info, err := r.process.Info(s.ctx)
+	info, err := d.process.Info(s.ctx)
 	if err == nil {
-		r.log.Warn("the validators' programs have other rules since an upgrade, and this one does not say so: see 'Upgrading' in docs/run/operations.md", "rules_from", from)
-		r.told = amended{Application: r.process, version: info.Version, rulesFrom: from}
+		d.log.Warn("the validators' programs have other rules since an upgrade, and this one does not say so: see 'Upgrading' in docs/run/operations.md", "rules_from", from)
+		d.told = amended{Application: d.process, version: info.Version, rulesFrom: from}
 	}
 	return true
 }
 
 // runAnew has an application that cannot undo work take back what a later program may have run at a height, as
 // 'megablock replay' would. It reports whether the next session is to compare again, which it does once.
-func (r *Replica) runAnew(s *session, height format.Height) bool {
-	tasks, _, err := r.node.Decided(height, r.Part)
-	if !r.SinglesOnly || r.ranAnew || err != nil || len(tasks) == 0 {
+func (d *driver) runAnew(s *session, height format.Height) bool {
+	tasks, _, err := d.node.Decided(height, d.Part)
+	if !d.SinglesOnly || d.ranAnew || err != nil || len(tasks) == 0 {
 		return false
 	}
-	r.ranAnew = true
-	r.log.Warn("a later program may have run this height, so it is run again", "height", height)
+	d.ranAnew = true
+	d.log.Warn("a later program may have run this height, so it is run again", "height", height)
 	request := tasks[0].request(s.head.version)
 	request.Trace = true
-	if _, err = r.process.Execute(s.ctx, request); err != nil {
-		r.log.Warn("the height cannot be run again", "error", err)
+	if _, err = d.process.Execute(s.ctx, request); err != nil {
+		d.log.Warn("the height cannot be run again", "error", err)
 	}
 	return err == nil || s.ctx.Err() != nil
 }

@@ -10,17 +10,17 @@ import (
 )
 
 // tryBacklog asks an application that cannot undo work for the queued segments that were ordered before its upgrade.
-// It answers for those that its earlier program has run in [Replica.drain], and refuses any other.
+// It answers for those that its earlier program has run in [driver.drain], and refuses any other.
 // That must be known before it commits another height, since the earlier program takes no state beyond the halt height.
 // Any other application need not be asked. A segment keeps the rules of the height that ordered it, which the program may have dropped.
-func (r *Replica) tryBacklog(ctx context.Context, info protocol.Info) (refusal protocol.Refusal, _ error) {
+func (d *driver) tryBacklog(ctx context.Context, info protocol.Info) (refusal protocol.Refusal, _ error) {
 	if info.Bundles && info.OldestRules == 0 || info.RulesFrom == 0 || info.Height == 0 {
 		return refusal, nil
 	}
-	if queued, err := r.queuedBelow(info.RulesFrom, info.Height); !queued {
+	if queued, err := d.queuedBelow(info.RulesFrom, info.Height); !queued {
 		return refusal, err
 	}
-	tasks, err := r.node.Queued(info.Height, r.Part)
+	tasks, err := d.node.Queued(info.Height, d.Part)
 	if err != nil {
 		return refusal, fmt.Errorf("read the backlog of the upgrade: %w", err)
 	}
@@ -35,7 +35,7 @@ func (r *Replica) tryBacklog(ctx context.Context, info protocol.Info) (refusal p
 			}
 			continue
 		}
-		response, err := r.process.Execute(ctx, t.request(version))
+		response, err := d.process.Execute(ctx, t.request(version))
 		if errors.Is(err, protocol.ErrEarlierRules) {
 			return protocol.Refusal{Ordered: t.height}, nil
 		} else if err != nil {
@@ -57,16 +57,18 @@ func (r *Replica) queuedBelow(rulesFrom, height format.Height) (bool, error) {
 }
 
 // passBacklog lets catch-up replace a state whose backlog is refused by one in which that is settled.
-// It returns nil only if it has.
-func (r *Replica) passBacklog(ctx context.Context, info protocol.Info) error {
-	process, height := r.refused, r.node.Height()
-	if queued, err := r.queuedBelow(info.RulesFrom, height); err != nil {
+// It returns [errReplaced] if it has.
+func (d *driver) passBacklog(ctx context.Context) error {
+	info, process, height := d.info, d.refused, d.node.Height()
+	if queued, err := d.queuedBelow(info.RulesFrom, height); err != nil {
 		return err
 	} else if !queued {
 		process.refusal.SettledBy = height
 	}
-	if restored, err := r.catchup.RestoreApplication(ctx, r.Part, process, info.Height); restored || err != nil {
+	if restored, err := d.catchup.RestoreApplication(ctx, d.Part, process, info.Height); err != nil {
 		return err
+	} else if restored {
+		return errReplaced
 	}
 	return protocol.ErrEarlierRules
 }
