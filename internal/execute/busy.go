@@ -1,0 +1,55 @@
+package execute
+
+import (
+	"math/bits"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/execute/replica"
+)
+
+// Legs run only in an application that has no single left to run. One that is nearly always busy is a few
+// segments behind at every height, so a proposer that never waited for it would never run its bundles.
+// But the wait delays the users of all other applications. So it is rationed, and made only for
+// an application that has bundles waiting and is expected to finish in time.
+
+// mostBusyWait bounds the work that a proposer waits for a busy application to finish.
+const mostBusyWait = 500 * time.Millisecond
+
+// busyAllowance returns how much work a busy application may have left, for a height to wait for it. That is one block
+// interval at every second height, two at every fourth, and so on. So the longer waits are the rarer ones.
+// They depend on the height alone, so that voters expect them, and the applications of one bundle get theirs together.
+func busyAllowance(height format.Height, interval time.Duration) time.Duration {
+	const mostDoublings = 16 // against an overflow
+	return min(interval<<min(bits.TrailingZeros64(uint64(height)), mostDoublings)/2, mostBusyWait)
+}
+
+// busyWork returns how long the height is expected to wait for busy applications. Its cut is not known yet,
+// and is taken to bring each as much as its last segment did.
+func (h *openHeight) busyWork() (work time.Duration) {
+	if h.below == nil {
+		return 0
+	}
+	left, allowance := h.below.settlement.Left(), busyAllowance(h.height, h.x.genesis.BlockInterval.Duration)
+	for _, a := range h.apps {
+		if int(a.Part) >= len(left.Queues) || len(left.Queues[a.Part]) == 0 || left.Waiting.Touching(a.Part) == 0 {
+			continue
+		}
+		backlog := replica.SegmentTasks(left.Queues[a.Part])
+		if remaining, known := a.Remaining(h.bases()[a.Part], backlog); known {
+			if remaining += a.Expected(backlog[len(backlog)-1]); remaining <= allowance {
+				work = max(work, remaining)
+			}
+		}
+	}
+	return work
+}
+
+// awaitsBusy reports whether to wait for all the tasks of an application that is behind, for its bundles' sake.
+func (p *proposal) awaitsBusy(a *replica.Replica, tasks []*replica.Task) bool {
+	if p.ordering.Waiting.Touching(a.Part) == 0 || p.frugal || !p.reliance[a.Part].takesNewWork() {
+		return false
+	}
+	remaining, known := a.Remaining(p.bases[a.Part], tasks)
+	return known && remaining <= min(busyAllowance(p.open.height, p.x.genesis.BlockInterval.Duration), p.round.Budget.Patience)
+}
