@@ -70,6 +70,13 @@ groups:
         annotations:
           summary: "{{ $labels.application }} does not keep up."
 
+      - alert: MegablockNoSpareThird
+        expr: megablock_execute_shortfall_ratio > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Some validators trail or are away, so the chain would wait for them if a third failed.
+
       - alert: MegablockHistoryGrowing
         expr: megablock_history_overdue_heights > 0
         for: 2m

@@ -14,6 +14,7 @@ tests:
       - { series: megablock_execute_disputed, values: 0x64 }
       - { series: megablock_execute_dissenting, values: 0x64 }
       - { series: megablock_execute_split, values: 0x64 }
+      - { series: megablock_execute_shortfall_ratio, values: 0x20 0.25x12 0x30 }
       - { series: megablock_execute_state_bytes, values: 5000+1x64 }
       - { series: megablock_execute_state_limit_bytes, values: 10000x64 }
       - { series: megablock_engine_equivocations_total, values: 0x64 }
@@ -97,6 +98,15 @@ tests:
           - { value: 1, labels: '{alertname="MegablockSlowDisk", instance="signer"}' }
           - { value: 1, labels: '{alertname="MegablockSlowDisk", instance="history"}' }
           - { value: 1, labels: '{alertname="MegablockDamagedDisk", instance="i"}' }
+
+  - name: a validator that keeps trailing is reported
+    interval: 1m
+    input_series:
+      - { series: 'megablock_execute_shortfall_ratio{instance="a"}', values: 0.01x10 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{ value: 1, labels: '{alertname="MegablockNoSpareThird"}' }]
 
   - name: a stall is reported with its votes, though they change
     interval: 10s
