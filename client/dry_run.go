@@ -40,6 +40,9 @@ func (c *Client) DryRun(ctx context.Context, t Transaction, o ReadOptions) (*Tra
 	if err != nil {
 		return nil, err
 	}
+	if err := c.checkTimes(ctx, tx); err != nil {
+		return nil, err
+	}
 	trace, agreement, err := concur(ctx, c, o, func(o ReadOptions) call[hearsay[*Trace]] {
 		return c.askDryRun(tx, reading{least: max(o.MinHeight, c.minHeight, c.Height())})
 	})

@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -26,8 +27,15 @@ type desk struct {
 
 func newDesk(t *testing.T) desk { return newDeskOf(t, 1, 1, 1, 1) }
 
-func newDeskOf(t *testing.T, powers ...int64) desk {
-	d := desk{t: t, home: config.Home(t.TempDir()), chain: apitest.NewChain(t, powers...)}
+func newDeskOf(t *testing.T, powers ...int64) desk { return deskOn(t, apitest.NewChain(t, powers...)) }
+
+// newestDesk has the newest format, where the others have format 2.
+func newestDesk(t *testing.T) desk {
+	return deskOn(t, apitest.NewChainOf(t, genesis.NewestFormat, 1, 1, 1, 1))
+}
+
+func deskOn(t *testing.T, chain *apitest.Chain) desk {
+	d := desk{t: t, home: config.Home(t.TempDir()), chain: chain}
 	succeed(t, keyfile.Save(d.home.AccountKeyFile("alice"), apitest.Key))
 	var slots []int
 	d.chain.Indexed = true
@@ -98,7 +106,7 @@ func TestARepeatedPaymentHasTheStatusOfTheFirst(t *testing.T) {
 }
 
 func TestNoMishapSaysNeverOfAPaymentThatHasApplied(t *testing.T) {
-	d := newDesk(t)
+	d := newestDesk(t)
 	file := filepath.Join(t.TempDir(), "payment.json")
 	d.want(0, "", pay+"--reference 1 --prepare "+file+" notes write a b")
 	d.want(0, "", "sign --key alice "+file)
@@ -124,7 +132,7 @@ func TestNoMishapSaysNeverOfAPaymentThatHasApplied(t *testing.T) {
 }
 
 func TestAFileThatIsSentEarlyStaysInDoubt(t *testing.T) {
-	d := newDesk(t)
+	d := newestDesk(t)
 	file := filepath.Join(t.TempDir(), "payment.json")
 	d.want(0, "", pay+"--reference 1 --not-before 2100-01-01T00:00:00Z --prepare "+file+" notes write a b")
 	d.want(0, "", "sign --key alice "+file)
@@ -195,4 +203,17 @@ func TestARepeatedAmendmentIsNotJudgedByTheCharterThatItHasChanged(t *testing.T)
 	first := idSent(d.want(0, "announced", vote+"--reference 1"))
 	d.want(0, first, vote+"--reference 1")
 	d.want(64, "has passed already", vote)
+}
+
+func TestAFileWhoseDeadlineCannotBeKeptIsNeitherPreparedNorSent(t *testing.T) {
+	d, file := newDesk(t), filepath.Join(t.TempDir(), "payment.json")
+	d.want(1, "cannot be kept", pay+"--reference 1 --prepare "+file+" notes write a b")
+
+	earlier := client.Transaction{Sections: format.Sections{Reference: 1, NotAfter: time.Now().Add(time.Hour).UnixMilli()}}
+	earlier.Act(format.OneKey(format.AddressOf(apitest.Key)).Party(), apitest.Write("a", "b"))
+	p := must.Get(client.Propose(d.chain.Genesis.Hash(), earlier))
+	succeed(t, p.Sign(apitest.Key))
+	succeed(t, os.WriteFile(file, p.Encode(), 0o600))
+	d.want(64, "cannot be kept", "send --timeout 10m "+file) // An earlier release may have sent it.
+	d.want(1, "cannot be kept", "send --timeout 10m --dry-run "+file)
 }

@@ -38,6 +38,9 @@ func (s *session) prepare(ctx context.Context, f signingFlags, t client.Transact
 	if time.UnixMilli(t.NotAfter).UTC().Year() > 9999 { // which RFC 3339 cannot write
 		return nil, errors.New("--valid-for: it would lapse after the year 9999")
 	}
+	if err := s.CheckTimes(ctx, t); err != nil {
+		return nil, fmt.Errorf("--prepare: %w", err)
+	}
 	p, err := client.Propose(s.genesis.Hash(), t)
 	if err != nil {
 		return nil, err

@@ -196,7 +196,7 @@ func TestAnOperatorWhoAsksToSendNothingCastsNoVote(t *testing.T) {
 }
 
 func TestSignersWhoSealOneFileAtOnceLoseNoSeal(t *testing.T) {
-	d := newDeskOf(t, 1)
+	d := newestDesk(t)
 	names, file := strings.Fields("a b c d e f g h"), filepath.Join(t.TempDir(), "payment.json")
 	for _, name := range names {
 		d.want(0, "", "keys new "+name)
@@ -225,14 +225,14 @@ func TestALargeReferenceIsExactInJSON(t *testing.T) {
 }
 
 func TestAFileCannotLastBeyondTheYear9999(t *testing.T) {
-	d, file := newDeskOf(t, 1), filepath.Join(t.TempDir(), "deal.json")
+	d, file := newestDesk(t), filepath.Join(t.TempDir(), "deal.json")
 	prepare := pay + "--json --reference 1 --prepare " + file + " --not-before 9999-12-31T00:00:00Z notes write a b --valid-for "
 	d.want(1, "after the year 9999", prepare+"24h")
 	d.want(0, `"not_after":"9999-12-31T23:00:00Z"`, prepare+"23h")
 }
 
 func TestNoSealIsWrittenIntoAPipe(t *testing.T) {
-	d, file := newDeskOf(t, 1), filepath.Join(t.TempDir(), "deal.json")
+	d, file := newestDesk(t), filepath.Join(t.TempDir(), "deal.json")
 	d.want(0, "lacks", pay+"--reference 1 --prepare "+file+" notes write a b")
 	piped := func() string {
 		reader, writer, err := os.Pipe()

@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/consensus/engine/contract"
 	"tidewater.example/megablock/internal/rules/bundle"
 )
 
-// This file keeps a transaction from applying long after its not_after while the chain's time is late.
+// This file keeps a transaction from applying long after its not_after while the chain's time is late. Under the
+// formats that would order one whose not_after cannot be kept at all, it keeps that out too.
 //
 // Voters go by the time that over a third of the power has shown, so fewer fast clocks hold nothing back. Proposers
 // leave out what they might refuse, and doors hold back still more. This changes votes, and never a result.
@@ -25,7 +27,7 @@ const (
 	waryAfter = 2
 )
 
-var errOverdue = errors.New("it has a transaction whose not_after has long passed by the validators' clocks, though not by the chain's time")
+var errOverdue = errors.New("it has a transaction whose not_after has long passed by the validators' clocks, though not by the chain's time, or cannot be kept")
 
 // Clocks says what time this validator and the others have shown. Its methods must not block.
 type Clocks interface {
@@ -48,10 +50,11 @@ func (ownClock) Seconded() time.Time { return time.Now() }
 type overdue struct {
 	height       format.Height
 	from, before int64
+	charter      *genesis.Charter // of the height
 }
 
 func (x *Executor) overdueAt(height format.Height, chainTime int64, now time.Time, leeways time.Duration) overdue {
-	return overdue{height, chainTime, now.Add(-leeways * (leastLeeway + 2*x.genesis.BlockInterval.Duration)).UnixMilli()}
+	return overdue{height, chainTime, now.Add(-leeways * (leastLeeway + 2*x.genesis.BlockInterval.Duration)).UnixMilli(), x.history.Book().At(height)}
 }
 
 // overdueFor returns what this node leaves out as the proposer of a round.
@@ -63,7 +66,7 @@ func (x *Executor) overdueFor(h *openHeight, round contract.Round) overdue {
 	return x.overdueAt(h.height, h.time, now(), 1)
 }
 
-func (o overdue) isEmpty() bool { return o.before <= o.from }
+func (o overdue) isEmpty() bool { return o.before <= o.from && !o.charter.OrdersBrokenTimes() }
 
 // time returns that by which a waiting bundle is late.
 func (o overdue) time() int64 { return max(o.from, o.before) }
@@ -71,7 +74,8 @@ func (o overdue) time() int64 { return max(o.from, o.before) }
 // isIn reports whether a batch has a transaction that ends then. One that has expired by height is not ordered, and so frees its batch.
 func (o overdue) isIn(b *format.Batch) bool {
 	return !o.isEmpty() && slices.ContainsFunc(b.Txs, func(tx *format.Tx) bool {
-		return tx.ID.Expiry() >= o.height && onlySeemsTimely(tx, o.from, time.UnixMilli(o.before))
+		return !tx.IsPlain() && tx.ID.Expiry() >= o.height &&
+			(onlySeemsTimely(tx, o.from, time.UnixMilli(o.before)) || o.charter.OrdersBrokenTimes() && o.charter.CheckTimes(tx).Status != format.Applied)
 	})
 }
 

@@ -2,15 +2,16 @@ package execute_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/engine/contract"
+	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/execute/oddity"
 )
 
@@ -20,7 +21,7 @@ func (n *node) Latest() time.Time { return n.Now().Add(n.furthestLead) }
 
 // withFile hands a test four validators whose chain gains a second a height, and a file that has so long to live.
 func withFile(t *testing.T, life time.Duration, legs []format.Leg, test func(*testing.T, *cluster, *format.Tx)) {
-	withFileOn(t, vaultGenesis(4), life, legs, test)
+	withFileOn(t, vaultsOfFormat3(), life, legs, test)
 }
 
 func withFileOn(t *testing.T, g *genesis.Genesis, life time.Duration, legs []format.Leg, test func(*testing.T, *cluster, *format.Tx)) {
@@ -159,16 +160,31 @@ func TestAFileOfOneLegThatHasWaitedPastItsEndExpires(t *testing.T) {
 	}
 }
 
+// The door refuses each of these files, so a faulty validator has admitted it. Before format 4 it is never ordered, and so gets no receipt.
 func TestASingleThatHasWaitedPastItsEndDoesNotApply(t *testing.T) {
 	t.Parallel()
-	singlesOnly := vaultsOfFormat3()
-	singlesOnly.Applications[partOf("a")].SinglesOnly = true
-	for name, g := range map[string]*genesis.Genesis{"format 2": vaultGenesis(4), "singles only": singlesOnly} {
+	singlesOnly := func(charterFormat uint64) *genesis.Genesis {
+		g := vaultGenesis(4)
+		g.Format, g.Applications[partOf("a")].SinglesOnly = charterFormat, true
+		return g
+	}
+	for name, c := range map[string]struct {
+		genesis *genesis.Genesis
+		want    string
+	}{
+		"format 2":                  {vaultGenesis(4), "pending"},
+		"singles only, of format 3": {singlesOnly(genesis.Format3), "pending"},
+		"singles only, of format 4": {singlesOnly(genesis.Format4), "0 singles_only"},
+	} {
 		t.Run(name, func(t *testing.T) {
-			bug := knownbug.Expect(t, "only the ordering of a single is bound by its not_after")
-			if during, after := afterAHang(t, g); during == "pending" && after == "applied" {
-				bug.Errorf("it has applied a minute after its end")
+			if during, after := afterAHang(t, c.genesis); during != c.want || after != c.want {
+				t.Errorf("it is %s during the hang, and %s after it", during, after)
 			}
+			withFileOn(t, c.genesis, time.Hour, touching("a"), func(t *testing.T, c *cluster, file *format.Tx) {
+				if _, refused := errors.AsType[*execute.TurnedAwayError](c.nodes[0].Admit([]*format.Tx{file})[0]); !refused {
+					t.Error("the door has not refused it")
+				}
+			})
 		})
 	}
 }
@@ -181,14 +197,13 @@ func TestAFileOfOneLegEndsAsItsSingleWould(t *testing.T) {
 		"0 unpaid_obligation": leg("a", "lend", 0, 5),
 		"0 malformed":         {App: "a", Call: make([]byte, format.MaxTxBytes-1024)},
 	} {
-		for _, g := range []*genesis.Genesis{vaultGenesis(4), vaultsOfFormat3()} {
-			withFileOn(t, g, time.Minute, []format.Leg{only}, func(t *testing.T, c *cluster, file *format.Tx) {
-				c.enqueue([]*format.Tx{file})
-				for height := range 4 {
-					c.decideAsOne(height)
-				}
-				c.expect(c.nodes[0], []format.ID{file.ID}, want)
-			})
-		}
+		withFile(t, time.Minute, []format.Leg{only}, func(t *testing.T, c *cluster, file *format.Tx) {
+			single := c.sign(c.draft(only), founders[0])
+			c.enqueue([]*format.Tx{file, single})
+			for height := range 4 {
+				c.decideAsOne(height)
+			}
+			c.expect(c.nodes[0], []format.ID{file.ID, single.ID}, want, want)
+		})
 	}
 }

@@ -40,7 +40,7 @@ func TestADoorWithASlowClockHoldsBackAnExpiredFile(t *testing.T) {
 func checkTheDoorAMinuteLater(t *testing.T, passAMinute func(*node)) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(vaultGenesis(0).Time))
-		c := newCharteredCluster(t, 1)
+		c := charter(t, vaultsOfFormat3(), 1, 1, 1, 1)
 		now, account := c.timeOf(c.Newest()+1), format.AddressOf(founders[0])
 		passAMinute(c.nodes[0])
 		for life, want := range map[time.Duration]error{-time.Second: nil, 10 * time.Second: execute.ErrCatchingUp, time.Hour: nil} {

@@ -110,8 +110,21 @@ export class Client {
     await this.#refresh(limits);
     for (const { application } of ("proposal" in transaction ? transaction.proposal.body : transaction).legs) if (application) await this.#part(application, limits);
     const unsigned = await draft(transaction, this.genesis.hash, BigInt(this.height + Math.ceil(this.genesis.window / 2)));
+    await this.#checkTimes(unsigned.body, limits);
     const adopted = this.charter !== this.genesis; // a shared signature needs a charter
     return adopted ? this.#signing.sign(transaction.key, unsigned) : (await signTogether(transaction.key, [unsigned]))[0];
+  }
+
+  /** Refuses one leg with times unless it would wait as a bundle, since a single in its application's queue runs however long that hangs. */
+  async #checkTimes({ times, legs }: Body, limits: Limits): Promise<void> {
+    const [{ application }] = legs;
+    if (!times || legs.length > 1 || !application) return;
+    const part = await this.#part(application, limits);
+    wellFormed(!this.#verifier.newest.applications[part].singlesOnly, `${application} cannot undo work, and so cannot keep a notAfter: send it without times`);
+    if (this.charter.format >= 3) return;
+    await this.sync(limits); // The format may have risen.
+    await this.#learnCharters(limits, this.height);
+    wellFormed(this.#verifier.charterAt(this.height + 1).format >= 3, "one leg cannot be held to its notAfter until the council raises the format: send it without times");
   }
 
   /**
@@ -164,6 +177,7 @@ export class Client {
   async send(bytes: Uint8Array, { timeoutMs = submitMs, signal }: Limits = {}): Promise<Receipt> {
     const [transaction, left] = [decodeTransaction(bytes), limitsFrom({ timeoutMs })];
     const { parties, sender, reference } = transaction.body;
+    await this.#checkTimes(transaction.body, { timeoutMs, signal });
     return this.#inTurn(parties.at(0)?.account ?? sender, reference, { timeoutMs, signal }, () => this.#sender.send(transaction, left().timeoutMs ?? 0, signal))
       .catch((error: unknown) => Promise.reject(error instanceof Lapsed || error instanceof Unsettled ? error : new Unsettled(transaction.id, bytes, error))); // They may have been sent before.
   }

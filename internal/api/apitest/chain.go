@@ -74,8 +74,13 @@ type Chain struct {
 }
 
 // NewChain returns a chain at height 1, whose validators have the given powers.
-func NewChain(t testing.TB, powers ...int64) *Chain {
+// Its first charter will have format 2.
+func NewChain(t testing.TB, powers ...int64) *Chain { return NewChainOf(t, 0, powers...) }
+
+// NewChainOf is [NewChain] with a genesis that names the format of its first charter.
+func NewChainOf(t testing.TB, charterFormat uint64, powers ...int64) *Chain {
 	g := &genesis.Genesis{
+		Format:  charterFormat,
 		Network: "test", Time: time.UnixMilli(1), Window: Window,
 		BlockInterval: genesis.Duration{Duration: genesis.MinBlockInterval},
 		Validators:    certificatetest.Validators(powers...),

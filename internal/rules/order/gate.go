@@ -18,6 +18,8 @@ func gate(c *genesis.Charter, tx *format.Tx) format.Outcome {
 		return format.Reject(0, format.CodeUnsupported, "this network does not sell growth")
 	case growth > genesis.MaxLegGrowth:
 		return format.Reject(0, format.CodeUnsupported, "a leg can buy 16 MiB of growth at most")
+	case c.Format >= genesis.Format4:
+		return c.CheckTimes(tx)
 	}
 	return format.Outcome{}
 }

@@ -33,7 +33,7 @@ A model-run test of this fix filled a payer's room with bundles for a hung excha
 **Tests.** `TestAFileOfOneLegThatHasWaitedPastItsEndExpires`, `TestOneLegWithTimesEndsAtItsNotAfterAndIsInNoSegment` and `TestAFileOfOneLegMayHavePaidBeforeASuspensionEndedIt` each failed without their part of the fix. `TestAFileOfOneLegEndsAsItsSingleWould` compares outcomes under both formats.
 The finder's script, with a life of 12 s and a hang of 30 s, applied 18 s late before the fix and not at all after it. Four real nodes applied 347 such files through a hang, a kill and a wipe, about as fast as before. The simulation sends none.
 
-## What remains
+## What no rule could end
 
 **Before format 3** the single stays in its queue, since to end it changes a result that earlier releases compute and that old history must replay.
 
@@ -42,4 +42,12 @@ Take two runs that are alike until a copy has been handed the call, just in time
 If they end the payment at its `not_after`, the first run has copies that hold a payment which never happened. If they wait, it applies late. To discard every such copy and replay its chain would be an undo, of unbounded length, which this argument leaves aside.
 The call does see the time of its ordering, and nothing that was ordered later in its application runs before it.
 
-`TestASingleThatHasWaitedPastItsEndDoesNotApply` is expected to fail for both.
+## The second fix
+
+Both cases stayed open for a release, since the search was for a way to end a queued single. But a node need not accept a deadline that it cannot keep.
+`Charter.CheckTimes` names the two cases, and the door, both clients and `--prepare` refuse them under every format. Format 4 rejects them at ordering.
+
+Under formats 2 and 3 ordering must stay as it was, so a faulty validator could still have put such a file into its own lane. Voters now treat its batch as they do one with an overdue file, and vote for no cut that has it until it has expired.
+That changes votes and no result. It costs those networks one look at each transaction of a proposal, which format 4 spares.
+
+`TestASingleThatHasWaitedPastItsEndDoesNotApply` has a faulty validator admit the file under all three formats.
