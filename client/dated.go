@@ -1,6 +1,7 @@
 package client
 
 // Past validators can certify anything at their own heights, so what only they have signed is held against what other nodes show.
+// This serves only heights from before charter format 4. Later ones have proofs.
 
 import (
 	"bytes"
@@ -45,7 +46,7 @@ var errUnconfirmed = errors.New("only past validators certify the reference's us
 // height and the transaction. The fate of a reference also needs today's validators, unless its holder has tied it to its time.
 func (c *Client) checkDated(ctx context.Context, subject format.Subject, entries []Entry) error {
 	for _, e := range entries {
-		if !c.verifier.isDated(e.Certificate) {
+		if leaf := c.verifier.provenLeaf(e.Height); !c.verifier.isDated(e.Certificate) || leaf != nil && e.Certificate.match(leaf) == nil {
 			continue
 		}
 		if e.Tx.Genesis() != c.genesisHash || !e.Tx.Verify() {
@@ -91,7 +92,7 @@ func (c *Client) weigh(ctx context.Context, certificate *Certificate, askAll boo
 		witness
 		standing
 	}
-	roster := c.Roster(max(c.Height(), c.verifier.book.Reached()))
+	roster := c.Roster(c.verifier.today())
 	witnesses := c.reach(ctx, roster, askAll)
 	words, awaited := make(chan word, len(witnesses)), 0
 	for _, w := range witnesses {

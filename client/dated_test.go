@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -15,7 +16,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	ts "tidewater.example/megablock/internal/base/typescripttest"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
@@ -30,6 +30,9 @@ type dynasty struct {
 	time    int64 // what its certificates add to the first millisecond
 	signers []int // those of its certificates, unless all
 	rotates bool  // whether its amendments give the last validator another key
+
+	format    uint64 // of its amendments, unless that is 2
+	additions genesis.Additions
 }
 
 const rotated = 9 // the number of a validator's second key
@@ -45,7 +48,8 @@ func newDynasty() *dynasty {
 
 func (d *dynasty) amend(start format.Height, powers ...int64) []byte {
 	c := d.Genesis().Charter()
-	c.Format, c.Previous, c.Start = genesis.Format, d.HashOf(d.Newest()), start
+	c.Format, c.Previous, c.Start = max(genesis.Format, d.format), d.HashOf(d.Newest()), start
+	c.Additions = d.additions
 	for slot, power := range powers {
 		c.Roster[slot].Power = power
 	}
@@ -144,12 +148,23 @@ type chronicler struct {
 	tx      *format.Tx
 	outcome format.Outcome
 	pruned  bool
-	used    bool // by the row
-	far     bool // it shows its roots and its history after others do
+	used    bool                // by the row
+	far     bool                // it shows its roots and its history after others do
+	proof   *format.HeightProof // of height 5, if it has one
+	fifth   *format.Manifest    // unless nil, what it shows at height 5 whatever the newest charter
 }
 
 func (c chronicler) results() format.Results {
 	return format.Results{{Ordered: 5, List: []format.Result{{ID: c.tx.ID, Outcome: c.outcome}}}}
+}
+
+// shown returns its manifest of height 5.
+func (c chronicler) shown() *format.Manifest { return cmp.Or(c.fifth, c.manifest(5, c.results())) }
+
+func prunedRefusal() error {
+	refusal := connect.NewError(connect.CodeOutOfRange, errors.New("pruned"))
+	refusal.AddDetail(must.Get(connect.NewErrorDetail(&apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_PRUNED})))
+	return refusal
 }
 
 func (c chronicler) GetLinks(_ context.Context, r *connect.Request[apiv1.GetLinksRequest]) (*connect.Response[apiv1.GetLinksResponse], error) {
@@ -165,11 +180,9 @@ func (c chronicler) GetRoots(_ context.Context, r *connect.Request[apiv1.GetRoot
 	if r.Msg.GetHeight() == 5 {
 		signers = []int{0}
 		if c.pruned {
-			refusal := connect.NewError(connect.CodeOutOfRange, errors.New("pruned"))
-			refusal.AddDetail(must.Get(connect.NewErrorDetail(&apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_PRUNED})))
-			return nil, refusal
+			return nil, prunedRefusal()
 		}
-		if m = c.manifest(5, c.results()); c.far {
+		if m = c.shown(); c.far {
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
@@ -177,6 +190,9 @@ func (c chronicler) GetRoots(_ context.Context, r *connect.Request[apiv1.GetRoot
 }
 
 func (c chronicler) GetHistory(context.Context, *connect.Request[apiv1.GetHistoryRequest]) (*connect.Response[apiv1.GetHistoryResponse], error) {
+	if c.pruned {
+		return connect.NewResponse(&apiv1.GetHistoryResponse{Height: 500, OldestHeight: 400, Next: "400", Done: true}), nil
+	}
 	if c.tx == nil {
 		return connect.NewResponse(&apiv1.GetHistoryResponse{Height: 500, Next: "1", Done: true}), nil
 	}
@@ -186,7 +202,7 @@ func (c chronicler) GetHistory(context.Context, *connect.Request[apiv1.GetHistor
 	receipt := &apiv1.Receipt{Height: 5, Proof: c.results().Receipt(5, format.NodePart, 0, 0).Append(nil)}
 	return connect.NewResponse(&apiv1.GetHistoryResponse{
 		Height: 500, Next: "1", Done: true, Entries: []*apiv1.HistoryEntry{{Transaction: c.tx.Bytes, Receipt: receipt}},
-		Certificates: []*apiv1.Certificate{{Height: 5, Encoding: c.certify(c.manifest(5, c.results()), 0)}},
+		Certificates: []*apiv1.Certificate{{Height: 5, Encoding: c.certify(c.shown(), 0)}},
 	}), nil
 }
 
@@ -225,9 +241,30 @@ func (d *dynasty) useReference(key ed25519.PrivateKey, asParty bool) *format.Tx 
 }
 
 // Two nodes keep the height, and show two certificates. Either Alice's own payment has applied, and the other is forged with a key that is not hers.
-// Or hers has lapsed, and the other was rejected under her new key. The client hears the same in both cases, and here the second is true.
+// Or hers has lapsed, and the other was rejected under her new key. Only a proof of the height tells which, and here the second is true.
 func TestAPastQuorumThatShowsItsCertificateLeavesNoReferenceUndecided(t *testing.T) {
-	bug := knownbug.Expect(t, "a past quorum's certificate of a height that one honest node keeps leaves a reference undecided")
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	d, holder := newDynastyOf4(), format.AddressOf(newKey(0))
+	forger := chronicler{dynasty: d, tx: d.useReference(newKey(0), false)}.bluffing()
+	honest := chronicler{dynasty: d, tx: d.useReference(newKey(2), true), outcome: format.Outcome{Status: format.Rejected, Code: "funds"}, far: true}.proving()
+	g := *d.Genesis()
+	g.Validators = slices.Clone(g.Validators)
+	for i, node := range []chronicler{forger, honest, {pruned: true}, {pruned: true}} {
+		node.dynasty, node.used = d, true
+		g.Validators[i].API = node.serve(t)
+	}
+	for first := range 2 {
+		fate, err := dial(t, &g, nil, 4).Reference(t.Context(), holder, 7, ReadOptions{Route: Route{Entry: []int{first}}})
+		if err != nil || fate.Entry == nil || fate.Entry.ID != honest.tx.ID || fate.Entry.Outcome != honest.outcome {
+			t.Errorf("asking node %d first: %+v, %v", first, fate, err)
+		}
+		ts.Concludes(t, `^"rejected"$`, &g, first, ts.Question{"reference", holder[:], 7})
+		ts.Concludes(t, honest.shown().Root.String(), &g, first, ts.Question{"roots", 5})
+	}
+}
+
+// The same two nodes, on a network that has not passed format 4. The client hears the same in both cases, and so must not decide.
+func TestBeforeFormat4TwoCertificatesOfAHeightDecideNoReference(t *testing.T) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	d, holder := newDynasty(), format.AddressOf(newKey(0))
 	d.amend(100, 1)
@@ -243,12 +280,8 @@ func TestAPastQuorumThatShowsItsCertificateLeavesNoReferenceUndecided(t *testing
 		g.Validators[i].API = node.serve(t)
 	}
 	for first := range 2 {
-		client := must.Get(New(Config{Genesis: &g, Retry: Retry{After: time.Hour, Tries: 4}}))
 		q := HistoryQuery{Subject: format.Subject{Account: holder, Reference: 7}, NewestFirst: true}
-		page, err := client.History(t.Context(), q, ReadOptions{Route: Route{Entry: []int{first}}})
-		if client.Close(); err != nil || len(page.Entries) == 0 {
-			bug.Errorf("got %+v, %v", page, err)
-		} else if page.Entries[0].Outcome.Status != format.Rejected {
+		if page, err := dial(t, &g, nil, 4).History(t.Context(), q, ReadOptions{Route: Route{Entry: []int{first}}}); err == nil && len(page.Entries) > 0 {
 			t.Errorf("got %+v", page.Entries[0].Outcome)
 		}
 	}

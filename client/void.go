@@ -72,6 +72,7 @@ func (v *Verifier) disown(keep int, evidence []byte, root format.Hash) {
 	v.announced, v.unsaved = v.announced[:keep], v.unsaved[:max(len(v.unsaved), void)-void]
 	for i := range v.kept {
 		v.kept[i].Store(nil)
+		v.proven[i].Store(nil)
 	}
 	highest := word.Height
 	// What was certified after that word is of the true chain, and no read may fall below it.

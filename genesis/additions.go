@@ -17,7 +17,10 @@ import (
 type Tag uint64
 
 // knownTags names the additions that this release understands.
-var knownTags = map[Tag]string{}
+var knownTags = map[Tag]string{
+	TagHeights:        "heights",
+	TagEarlierHeights: "earlier_heights",
+}
 
 // BindsClients reports whether a client must understand the addition. Nodes must understand all.
 func (t Tag) BindsClients() bool { return t%2 == 1 }

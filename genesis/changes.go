@@ -97,7 +97,13 @@ func Changes(old, next *Charter) (lines []string) {
 	number("row_price", old.RowPrice, next.RowPrice)
 	number("max_rows", old.MaxRows, next.MaxRows)
 	for _, tag := range next.Additions.changedFrom(old.Additions) {
-		say("%s changes", cmp.Or(knownTags[tag], fmt.Sprintf("addition %d, which this release does not know,", tag)))
+		switch root := next.HeightRoot(tag); tag {
+		case TagHeights: // Every charter has another.
+		case TagEarlierHeights:
+			say("clients take heights %d to %d by the root %s", root.First, root.Last, root.Hash)
+		default:
+			say("%s changes", cmp.Or(knownTags[tag], fmt.Sprintf("addition %d, which this release does not know,", tag)))
+		}
 	}
 	return lines
 }

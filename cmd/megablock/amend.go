@@ -39,6 +39,7 @@ Without --motion the signer acts by itself: as a council that is an account, or 
   application NAME max_growth | free_growth | leg_price | public_rate | byte_share NUMBER
   set byte_price | growth_price | node_price | row_price | max_rows NUMBER
   set council @ACCOUNT | quarantine on | quarantine off
+  set earlier_heights 0xROOT                     after 'set format 4': 'megablock amend earlier-heights' prints this call
   accept                                         under charter format 3, the account that 'set council' has named sends this to take over
   grant @ACCOUNT RATE CREDIT MAX_RANGES          opens a row if need be, sets its rate and ranges (16 or more), and adds credit`
 
@@ -66,7 +67,7 @@ func (c *cli) amendCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&f.wait, "wait", false, "if the change is announced, wait until it is in force")
 	cmd.Flags().BoolVar(&f.force, "force", false, "send it although too few validators are known to be ready for it, as when their APIs are out of reach")
 	cmd.MarkFlagsMutuallyExclusive("key", "from")
-	cmd.AddCommand(c.nextKeysCommand())
+	cmd.AddCommand(c.nextKeysCommand(), c.earlierHeightsCommand())
 	return cmd
 }
 

@@ -112,8 +112,7 @@ func (s *Store) writeSnapshot(b *pebble.Batch, snapshot Snapshot, dataBytes map[
 		summary.bytes = int64(len(past.Certificate.Bytes) + len(record) + dataBytes[height])
 		set(b, key(height, kindSummary), summary.encode())
 		if err != nil {
-			set(b, key(height, kindCertificate), past.Certificate.Bytes)
-			set(b, key(height, kindRecord), record)
+			writeDecided(b, past.Certificate, past.Record, record)
 			e := entries{}
 			e.addPlacement(past.Record.Placement)
 			e.write(b, height)

@@ -340,6 +340,7 @@ func (s *shadow) settle(o *oracle, m *format.Manifest, batches []*format.Batch, 
 	}
 	for _, p := range o.chain[s.state.Height()+1:] {
 		s.state.Advance(must.Get(next(p.Manifest, p.batches, p.transcript)))
+		s.state.NoteRoots(p.Manifest)
 	}
 	return next(m, batches, transcript)
 }

@@ -225,6 +225,7 @@ func (o *oracle) checkSettled(l *life, s history.Settled) {
 		o.fail("promise 1: %v announces a height %d that was not decided", l.node, height)
 	} else if s.Part == format.NodePart {
 		o.checkLinks(l, height)
+		o.checkHeightProof(l, s.Certificate)
 	}
 	for _, segment := range s.Results {
 		for _, result := range segment.List {

@@ -125,7 +125,7 @@ var (
 	scaledDirs = []string{"format", "internal/lane", "internal/history", "internal/history/catchup"}
 	size       = regexp.MustCompile(`(?m)^(?:const |\t)(\w*(?:Bytes|Weight|Rate|Cost|Burst)\w*) += \d+ << [12]0`)
 	// These bound what does not shrink with the transactions.
-	unscaled = []string{"MaxManifestBytes", "memTableBytes", "blockCacheBytes"}
+	unscaled = []string{"MaxManifestBytes", "MaxHeadPartBytes", "memTableBytes", "blockCacheBytes"}
 )
 
 // scaleSizes applies [scale] to the sources under root.

@@ -242,6 +242,7 @@ func (c *Chain) Commit(plan Plan) format.Height {
 	}
 	check(c.History.Append(block, settlement.Record(manifest, Window), settlement.Results))
 	c.state.Advance(settlement)
+	c.state.NoteRoots(manifest)
 	store := func() {
 		for part := range results {
 			check(c.History.AddResults(height, format.Part(part), results[part]))

@@ -35,6 +35,8 @@ type Certificate struct {
 	Time     int64
 	Round    int
 	Manifest *format.Manifest
+	// Header is the hash of the header, and Parent that of the header below, which it names.
+	Header, Parent format.Hash
 	// Signers lists whose precommits it holds, by slot and in
 	// ascending order. A validator that is missing may merely have been slower
 	// than the quorum. [Parse] leaves it nil.
@@ -67,7 +69,7 @@ func parse(b []byte) (*Certificate, *decision, error) {
 	if manifest.Height != format.Height(d.height) {
 		return nil, nil, fmt.Errorf("%w: header of height %d, manifest of %d", ErrInvalid, d.height, manifest.Height)
 	}
-	return &Certificate{Bytes: b, Height: manifest.Height, Time: d.time.UnixMilli(), Round: int(d.round), Manifest: manifest}, d, nil
+	return &Certificate{Bytes: b, Height: manifest.Height, Time: d.time.UnixMilli(), Round: int(d.round), Manifest: manifest, Header: d.header, Parent: d.parent}, d, nil
 }
 
 // ChainID returns what every signed message of a network holds. It is taken from the hash of the

@@ -55,6 +55,8 @@ func Split(b []byte) (signedHeader, manifest []byte, err error) {
 type decision struct {
 	chainID, dataHash, validatorsHash, proposer []byte
 
+	header, parent format.Hash
+
 	height, round uint64
 	time          time.Time
 	blockID       []byte // encoded, as it is signed
@@ -70,11 +72,12 @@ type precommit struct {
 // readDecision accepts only the canonical encoding of a commit that names its header. It checks no signature.
 func readDecision(signedHeader []byte) (*decision, error) {
 	d, m := new(decision), message{signedHeader, new(bool)}
-	hash, named := d.readHeader(m.message(1)), d.readCommit(m.message(2))
+	d.header = d.readHeader(m.message(1))
+	named := d.readCommit(m.message(2))
 	if m.end(); *m.bad {
 		return nil, errNotCanonical
 	}
-	if !bytes.Equal(named, hash[:]) {
+	if !bytes.Equal(named, d.header[:]) {
 		return nil, errors.New("the commit is for another header")
 	}
 	return d, nil
@@ -95,7 +98,8 @@ func (d *decision) readHeader(m message) format.Hash {
 		leaves = append(leaves, leaf(appendBytes(room[:0], 1, fields[field])))
 	}
 	d.time, d.dataHash, d.validatorsHash, d.proposer = at.time(), fields[fieldData], fields[fieldValidators], fields[fieldProposer]
-	readBlockID(last)
+	parent, _ := readBlockID(last)
+	copy(d.parent[:], parent)
 	protocol, _ := version.uint(1), version.uint(2)
 	version.end()
 	m.require(protocol == blockProtocol && int64(d.height) > 0 && len(d.chainID) <= chainIDDigits && len(d.validatorsHash) > 0 && len(d.proposer) == addressBytes)

@@ -36,8 +36,8 @@ func (t *sitting) correct(part format.Part, tenant *genesis.Tenant, text string)
 	return t.configure(tenant, text)
 }
 
-// NoteRoots tells the state which applications the manifest of its height gives a root. It must follow
-// [State.Advance] or [State.After], since results depend on that under format 3.
+// NoteRoots shows the state the manifest of its height. It must follow [State.Advance] or [State.After]. Under format 3,
+// results depend on which applications the manifest gives a root, and under format 4 the next head commits to all of it.
 func (s *State) NoteRoots(m *format.Manifest) {
 	var named bundle.Set
 	for part, sub := range m.Apps {
@@ -45,7 +45,7 @@ func (s *State) NoteRoots(m *format.Manifest) {
 			named = named.With(format.Part(part))
 		}
 	}
-	s.affairs.named = named
+	s.affairs.named, s.manifest = named, format.Sum(m.Encode())
 }
 
 // isDormant reports whether an application has never run, and must not begin to at this height.

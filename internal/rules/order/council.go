@@ -167,6 +167,8 @@ func (t *sitting) set(_ format.Address, args format.Values) fault {
 	case name == "format" && value.Kind == number && value.Uint >= max(c.Format, genesis.Format3) && value.Uint <= t.release.newestFormat():
 		c.Format = value.Uint
 		*t.ambiguous = *t.ambiguous || t.charter(t.height).Format < c.Format
+	case name == "earlier_heights":
+		f = t.nameEarlierHeights(c, value)
 	case name == "quarantine" && (value == format.Text("on") || value == format.Text("off")):
 		c.Quarantine = value.Data == "on"
 	case name == "row_price" && value.Kind == number:
@@ -257,6 +259,7 @@ const maxRules = 1 << 32
 // Preview returns the charter that the council or its nominee would make of one by some calls, or else why it could not. It knows no rows, and no roots.
 func Preview(g *genesis.Genesis, c *genesis.Charter, motion []format.Leg) (*genesis.Charter, format.Outcome) {
 	t := (&State{genesis: g, genesisHash: g.Hash(), height: c.Start, affairs: affairs{newest: c}}).sit(0)
+	t.heights = format.HeightRoot{} // The tree of that state begins anew.
 	for i, leg := range motion {
 		var actor format.Address
 		if name, _, _ := format.CutMethod(leg.Call); name == methodAccept {

@@ -8,6 +8,15 @@ import (
 // From [genesis.Format4] on, the head has named parts beside its body. A part is carried from one height to the next
 // until a rule replaces it. The record holds all of them, so [Restore] brings them back with no further code.
 
+// headHash returns the hash of a head, given that of the newest charter. While there is none, a node
+// shows that to clients with the head itself, so the hash is that of its encoding, and no part has a proof.
+func headHash(head format.Head, charter format.Hash) format.Hash {
+	if charter == (format.Hash{}) {
+		return format.Sum(head.Encode())
+	}
+	return head.Hash()
+}
+
 // HeadPart returns the value of a part after the last height applied, or nil.
 func (s *State) HeadPart(name string) []byte { return s.headParts.Get(name) }
 

@@ -37,6 +37,8 @@ The marked test had hidden that: its honest validators called a height pruned an
 
 ## What remains
 
+Charter format 4 has since closed all of this but the first part: see [the tree of heights](../../decisions/tree-of-heights.md).
+
 **A client that reaches only retired keys** and has saved no later link cannot be helped. Take a chain on which those keys were never retired, and went on to sign what the forger shows. That client gets the same bytes in both, and must believe them in the second. So this part is a limit.
 
 **A named archive, or an only endpoint, that has the old keys** can still forge a height that no honest endpoint keeps. That is an open bug, and so is `reference` for a prepared file beside an archive (edges-3). Today's certificates do commit to every earlier height, through the chain of headers. These ways to use that were worked through, and none is built:

@@ -30,6 +30,8 @@ export interface Charter {
 }
 
 export interface Genesis extends Charter {
+  /** The format of the first charter, or 0 if the genesis names none. */
+  firstFormat: number;
   network: string;
   window: number;
 }
@@ -112,7 +114,7 @@ export function parseGenesis(file: string): Genesis {
   outer.raw(tag("G")).uint(0).uint(format).raw(inner).list(operators, (operator) => outer.raw(operator));
 
   return {
-    hash: format ? hash(outer.done()) : inner, format: 1, start: 0, network: text(g.network), window: Number(whole(g.window)), blockIntervalMs: Number(interval) / 1e6,
+    hash: format ? hash(outer.done()) : inner, format: 1, firstFormat: Number(format), start: 0, network: text(g.network), window: Number(whole(g.window)), blockIntervalMs: Number(interval) / 1e6,
     validators, applications: applications.map((a) => ({ name: text(a.name), singlesOnly: a.singles_only === "true", legPrice: 0n })),
     prices: { byte: 0n, growth: 0n, node: 0n, row: 0n }, governors: [], additions: new Map(),
   };

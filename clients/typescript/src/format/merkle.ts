@@ -9,6 +9,9 @@ const above = (level: Uint8Array[]) => level.flatMap((node, i) => (i % 2 ? [] : 
 
 export const fold = (level: Uint8Array[]): Uint8Array => (level.length > 1 ? fold(above(level)) : (level[0] ?? zeros));
 
+/** The root over the full subtrees of a tree's right edge, largest first. */
+export const foldPeaks = (peaks: Uint8Array[]): Uint8Array => (peaks.length > 0 ? peaks.reduceRight((right, left) => pair(left, right)) : zeros);
+
 /** Folds hashes into a root, and gives each one's path there. */
 export function tree(leaves: Uint8Array[]): { root: Uint8Array; paths: Path[] } {
   const paths = leaves.map((): Path => []);

@@ -11,6 +11,7 @@ import { type Certificate, digestOf, verifyCertificate } from "../verify/certifi
 import { holderSignedExpiry, verifySignatures } from "../verify/history.js";
 import { type Receipt, type Verifier, verifyReceipt } from "../verify/verifier.js";
 import { explain, type Node } from "./node.js";
+import { Past } from "./past.js";
 import { avoidMs, type Router } from "./router.js";
 
 export const callMs = 10_000;
@@ -42,6 +43,9 @@ export class Chain {
   #seeking?: Promise<void>;
   /** The certificates of past validators that have been held against what other nodes show. */
   readonly #passed = new WeakSet<Certificate>();
+  /** Those that a proof of their height has shown to be true. */
+  readonly #proven = new WeakSet<Certificate>();
+  readonly #past = new Past(this);
 
   constructor(readonly verifier: Verifier, readonly router: Router) {}
 
@@ -95,21 +99,39 @@ export class Chain {
 
   /** Verifies a certificate that a node has sent, which may be of validators that the client has yet to hear of. */
   async certificate(node: Node, height: number, bytes: Uint8Array = empty): Promise<Certificate> {
-    const certificate = await this.#signed(node, height, bytes);
-    if (this.verifier.isDated(certificate) && !this.#passed.has(certificate) && this.router.nodes.length > 1) {
-      const standing = await this.#weigh(certificate, this.router.nodes);
-      proven(standing !== "contradicted", `past validators have certified two megablocks at height ${height}, and too few of today's show this one`);
-      if (standing === "unheard") throw new Unanswered(`only past validators certify height ${height}, and too few of today's answer`);
-      if (standing === "unshown") {
-        const message = `only past validators certify height ${height}, and too few of today's keep it, so ask only a node that you trust`;
-        throw new Refused(create(ErrorSchema, { code: ErrorCode.PRUNED, message }));
-      }
+    const { verifier, router } = this;
+    const certificate = await this.signed(node, height, bytes);
+    if (!verifier.isDated(certificate) || this.#passed.has(certificate) || this.#proven.has(certificate)) return certificate;
+    if (verifier.charterAt(verifier.height).format < 4) {
+      await this.#checkUpheld(certificate);
+      return certificate;
+    }
+    try {
+      await this.#past.prove(certificate);
+      this.#proven.add(certificate);
+    } catch (error) {
+      // Only a height from before format 4 is put to a poll.
+      if (error instanceof Forged || height >= verifier.firstInTree || (await this.#weigh(certificate, router.nodes)) !== "upheld") throw error;
       this.#passed.add(certificate);
     }
     return certificate;
   }
 
-  async #signed(node: Node, height: number, bytes: Uint8Array): Promise<Certificate> {
+  /** Before format 4, holds a certificate of past validators against what other nodes show. */
+  async #checkUpheld(certificate: Certificate): Promise<void> {
+    if (this.router.nodes.length === 1) return;
+    const [{ height }, standing] = [certificate, await this.#weigh(certificate, this.router.nodes)];
+    proven(standing !== "contradicted", `past validators have certified two megablocks at height ${height}, and too few of today's show this one`);
+    if (standing === "unheard") throw new Unanswered(`only past validators certify height ${height}, and too few of today's answer`);
+    if (standing === "unshown") {
+      const message = `only past validators certify height ${height}, and too few of today's keep it, so ask only a node that you trust`;
+      throw new Refused(create(ErrorSchema, { code: ErrorCode.PRUNED, message }));
+    }
+    this.#passed.add(certificate);
+  }
+
+  /** `certificate`, but for its check of what only past validators have signed. */
+  async signed(node: Node, height: number, bytes: Uint8Array): Promise<Certificate> {
     try {
       return this.verifier.certificate(height, bytes);
     } catch (error) {
@@ -128,10 +150,10 @@ export class Chain {
 
   /**
    * Past validators can certify anything at their own heights, and in a history the node chooses both the height and the transaction.
-   * So such an entry needs its signatures. The fate of a reference also needs today's validators, unless its holder has tied it to its time.
+   * So such an entry needs its signatures, unless its height is proven. The fate of a reference also needs today's validators, unless its holder has tied it to its time.
    */
   async checkDated(transaction: SignedTransaction, { certificate }: Receipt, ofReference: boolean, signal: AbortSignal): Promise<void> {
-    if (!this.verifier.isDated(certificate)) return;
+    if (!this.verifier.isDated(certificate) || this.#proven.has(certificate)) return;
     verifySignatures(transaction, this.verifier.genesis.hash);
     if (ofReference && !holderSignedExpiry(transaction.body) && (await this.#weigh(certificate, this.router.withAllValidators, signal)) !== "upheld") {
       throw new Unanswered(`only past validators certify the reference's use by transaction ${transaction.id} at height ${certificate.height}, which too few of today's show: `

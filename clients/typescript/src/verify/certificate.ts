@@ -36,6 +36,9 @@ const split = (bytes: Uint8Array) => decode(bytes, (r) => (r.expect("C"), [r.byt
 /** The `digest` that a certificate claims. */
 export const digestOf = (bytes: Uint8Array): Uint8Array => hash(split(bytes)[1]);
 
+/** The height that a certificate claims. */
+export const heightOf = (bytes: Uint8Array): number => decodeManifest(split(bytes)[1]).height;
+
 /** Verifies a certificate by the validators that `charterAt` gives for its height. */
 export function verifyCertificate(bytes: Uint8Array, genesis: Uint8Array, charterAt: (height: number) => Charter): Certificate {
   const [signedHeader, encoded] = split(bytes);

@@ -182,6 +182,11 @@ export class Verifier {
     return then !== now && !this.includesHonest(signersIn(now, then, signers));
   }
 
+  /** The height from which the node's head has a tree of heights, or Infinity if no charter has format 4. */
+  get firstInTree(): number {
+    return this.genesis.firstFormat >= 4 ? 1 : (this.charters.find((charter) => charter.format >= 4)?.start ?? Infinity);
+  }
+
   /** Verifies that as of a certificate there were just so many links. */
   checkComplete(links: number, { node, height }: Certificate, nodeHashes: Uint8Array, head: Uint8Array): void {
     const preimage = links === 0 ? head : concat(tag("N"), nodeHashes.subarray(0, 32), this.charters[links].hash);

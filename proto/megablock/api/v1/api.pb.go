@@ -2853,8 +2853,7 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\bnode_key\x18\x01 \x01(\tR\anodeKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"%\n" +
 	"\x0fGetPassResponse\x12\x12\n" +
-	"\x04pass\x18\x01 \x01(\fR\x04pass2\xdf\n" +
-	"\n" +
+	"\x04pass\x18\x01 \x01(\fR\x04pass2\xc9\v\n" +
 	"\vNodeService\x12P\n" +
 	"\x06Submit\x12\x1f.megablock.api.v1.SubmitRequest\x1a .megablock.api.v1.SubmitResponse\"\x03\x90\x02\x02\x12a\n" +
 	"\fSubmitStream\x12%.megablock.api.v1.SubmitStreamRequest\x1a&.megablock.api.v1.SubmitStreamResponse(\x010\x01\x12_\n" +
@@ -2867,7 +2866,8 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x10StreamMegablocks\x12).megablock.api.v1.StreamMegablocksRequest\x1a*.megablock.api.v1.StreamMegablocksResponse0\x01\x12\\\n" +
 	"\n" +
 	"GetHistory\x12#.megablock.api.v1.GetHistoryRequest\x1a$.megablock.api.v1.GetHistoryResponse\"\x03\x90\x02\x01\x12V\n" +
-	"\bGetLinks\x12!.megablock.api.v1.GetLinksRequest\x1a\".megablock.api.v1.GetLinksResponse\"\x03\x90\x02\x01\x12\\\n" +
+	"\bGetLinks\x12!.megablock.api.v1.GetLinksRequest\x1a\".megablock.api.v1.GetLinksResponse\"\x03\x90\x02\x01\x12h\n" +
+	"\x0eGetHeightProof\x12'.megablock.api.v1.GetHeightProofRequest\x1a(.megablock.api.v1.GetHeightProofResponse\"\x03\x90\x02\x01\x12\\\n" +
 	"\n" +
 	"GetAccount\x12#.megablock.api.v1.GetAccountRequest\x1a$.megablock.api.v1.GetAccountResponse\"\x03\x90\x02\x01\x12V\n" +
 	"\bGetVotes\x12!.megablock.api.v1.GetVotesRequest\x1a\".megablock.api.v1.GetVotesResponse\"\x03\x90\x02\x01\x12N\n" +
@@ -2930,14 +2930,16 @@ var file_megablock_api_v1_api_proto_goTypes = []any{
 	(*Field)(nil),                    // 38: megablock.api.v1.Field
 	(*GetSchemaRequest)(nil),         // 39: megablock.api.v1.GetSchemaRequest
 	(*GetLinksRequest)(nil),          // 40: megablock.api.v1.GetLinksRequest
-	(*GetAccountRequest)(nil),        // 41: megablock.api.v1.GetAccountRequest
-	(*GetVotesRequest)(nil),          // 42: megablock.api.v1.GetVotesRequest
-	(*GetStatusRequest)(nil),         // 43: megablock.api.v1.GetStatusRequest
-	(*GetSchemaResponse)(nil),        // 44: megablock.api.v1.GetSchemaResponse
-	(*GetLinksResponse)(nil),         // 45: megablock.api.v1.GetLinksResponse
-	(*GetAccountResponse)(nil),       // 46: megablock.api.v1.GetAccountResponse
-	(*GetVotesResponse)(nil),         // 47: megablock.api.v1.GetVotesResponse
-	(*GetStatusResponse)(nil),        // 48: megablock.api.v1.GetStatusResponse
+	(*GetHeightProofRequest)(nil),    // 41: megablock.api.v1.GetHeightProofRequest
+	(*GetAccountRequest)(nil),        // 42: megablock.api.v1.GetAccountRequest
+	(*GetVotesRequest)(nil),          // 43: megablock.api.v1.GetVotesRequest
+	(*GetStatusRequest)(nil),         // 44: megablock.api.v1.GetStatusRequest
+	(*GetSchemaResponse)(nil),        // 45: megablock.api.v1.GetSchemaResponse
+	(*GetLinksResponse)(nil),         // 46: megablock.api.v1.GetLinksResponse
+	(*GetHeightProofResponse)(nil),   // 47: megablock.api.v1.GetHeightProofResponse
+	(*GetAccountResponse)(nil),       // 48: megablock.api.v1.GetAccountResponse
+	(*GetVotesResponse)(nil),         // 49: megablock.api.v1.GetVotesResponse
+	(*GetStatusResponse)(nil),        // 50: megablock.api.v1.GetStatusResponse
 }
 var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	0,  // 0: megablock.api.v1.Outcome.status:type_name -> megablock.api.v1.Outcome.Status
@@ -2982,27 +2984,29 @@ var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	27, // 39: megablock.api.v1.NodeService.StreamMegablocks:input_type -> megablock.api.v1.StreamMegablocksRequest
 	32, // 40: megablock.api.v1.NodeService.GetHistory:input_type -> megablock.api.v1.GetHistoryRequest
 	40, // 41: megablock.api.v1.NodeService.GetLinks:input_type -> megablock.api.v1.GetLinksRequest
-	41, // 42: megablock.api.v1.NodeService.GetAccount:input_type -> megablock.api.v1.GetAccountRequest
-	42, // 43: megablock.api.v1.NodeService.GetVotes:input_type -> megablock.api.v1.GetVotesRequest
-	35, // 44: megablock.api.v1.NodeService.GetPass:input_type -> megablock.api.v1.GetPassRequest
-	43, // 45: megablock.api.v1.NodeService.GetStatus:input_type -> megablock.api.v1.GetStatusRequest
-	8,  // 46: megablock.api.v1.NodeService.Submit:output_type -> megablock.api.v1.SubmitResponse
-	10, // 47: megablock.api.v1.NodeService.SubmitStream:output_type -> megablock.api.v1.SubmitStreamResponse
-	14, // 48: megablock.api.v1.NodeService.GetReceipts:output_type -> megablock.api.v1.GetReceiptsResponse
-	16, // 49: megablock.api.v1.NodeService.DryRun:output_type -> megablock.api.v1.DryRunResponse
-	20, // 50: megablock.api.v1.NodeService.Query:output_type -> megablock.api.v1.QueryResponse
-	44, // 51: megablock.api.v1.NodeService.GetSchema:output_type -> megablock.api.v1.GetSchemaResponse
-	23, // 52: megablock.api.v1.NodeService.GetRoots:output_type -> megablock.api.v1.GetRootsResponse
-	26, // 53: megablock.api.v1.NodeService.GetMegablock:output_type -> megablock.api.v1.GetMegablockResponse
-	28, // 54: megablock.api.v1.NodeService.StreamMegablocks:output_type -> megablock.api.v1.StreamMegablocksResponse
-	33, // 55: megablock.api.v1.NodeService.GetHistory:output_type -> megablock.api.v1.GetHistoryResponse
-	45, // 56: megablock.api.v1.NodeService.GetLinks:output_type -> megablock.api.v1.GetLinksResponse
-	46, // 57: megablock.api.v1.NodeService.GetAccount:output_type -> megablock.api.v1.GetAccountResponse
-	47, // 58: megablock.api.v1.NodeService.GetVotes:output_type -> megablock.api.v1.GetVotesResponse
-	36, // 59: megablock.api.v1.NodeService.GetPass:output_type -> megablock.api.v1.GetPassResponse
-	48, // 60: megablock.api.v1.NodeService.GetStatus:output_type -> megablock.api.v1.GetStatusResponse
-	46, // [46:61] is the sub-list for method output_type
-	31, // [31:46] is the sub-list for method input_type
+	41, // 42: megablock.api.v1.NodeService.GetHeightProof:input_type -> megablock.api.v1.GetHeightProofRequest
+	42, // 43: megablock.api.v1.NodeService.GetAccount:input_type -> megablock.api.v1.GetAccountRequest
+	43, // 44: megablock.api.v1.NodeService.GetVotes:input_type -> megablock.api.v1.GetVotesRequest
+	35, // 45: megablock.api.v1.NodeService.GetPass:input_type -> megablock.api.v1.GetPassRequest
+	44, // 46: megablock.api.v1.NodeService.GetStatus:input_type -> megablock.api.v1.GetStatusRequest
+	8,  // 47: megablock.api.v1.NodeService.Submit:output_type -> megablock.api.v1.SubmitResponse
+	10, // 48: megablock.api.v1.NodeService.SubmitStream:output_type -> megablock.api.v1.SubmitStreamResponse
+	14, // 49: megablock.api.v1.NodeService.GetReceipts:output_type -> megablock.api.v1.GetReceiptsResponse
+	16, // 50: megablock.api.v1.NodeService.DryRun:output_type -> megablock.api.v1.DryRunResponse
+	20, // 51: megablock.api.v1.NodeService.Query:output_type -> megablock.api.v1.QueryResponse
+	45, // 52: megablock.api.v1.NodeService.GetSchema:output_type -> megablock.api.v1.GetSchemaResponse
+	23, // 53: megablock.api.v1.NodeService.GetRoots:output_type -> megablock.api.v1.GetRootsResponse
+	26, // 54: megablock.api.v1.NodeService.GetMegablock:output_type -> megablock.api.v1.GetMegablockResponse
+	28, // 55: megablock.api.v1.NodeService.StreamMegablocks:output_type -> megablock.api.v1.StreamMegablocksResponse
+	33, // 56: megablock.api.v1.NodeService.GetHistory:output_type -> megablock.api.v1.GetHistoryResponse
+	46, // 57: megablock.api.v1.NodeService.GetLinks:output_type -> megablock.api.v1.GetLinksResponse
+	47, // 58: megablock.api.v1.NodeService.GetHeightProof:output_type -> megablock.api.v1.GetHeightProofResponse
+	48, // 59: megablock.api.v1.NodeService.GetAccount:output_type -> megablock.api.v1.GetAccountResponse
+	49, // 60: megablock.api.v1.NodeService.GetVotes:output_type -> megablock.api.v1.GetVotesResponse
+	36, // 61: megablock.api.v1.NodeService.GetPass:output_type -> megablock.api.v1.GetPassResponse
+	50, // 62: megablock.api.v1.NodeService.GetStatus:output_type -> megablock.api.v1.GetStatusResponse
+	47, // [47:63] is the sub-list for method output_type
+	31, // [31:47] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
 	31, // [31:31] is the sub-list for extension extendee
 	0,  // [0:31] is the sub-list for field type_name

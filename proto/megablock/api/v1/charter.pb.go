@@ -155,6 +155,115 @@ func (x *GetLinksResponse) GetHead() []byte {
 	return nil
 }
 
+type GetHeightProofRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The height to prove.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The lowest height whose certificate may anchor the proof, such as the
+	// first of today's validators. A node that is behind waits briefly.
+	MinHeight     uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHeightProofRequest) Reset() {
+	*x = GetHeightProofRequest{}
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHeightProofRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHeightProofRequest) ProtoMessage() {}
+
+func (x *GetHeightProofRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHeightProofRequest.ProtoReflect.Descriptor instead.
+func (*GetHeightProofRequest) Descriptor() ([]byte, []int) {
+	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GetHeightProofRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetHeightProofRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
+}
+
+type GetHeightProofResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The height of the anchor.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The canonical proof of a height, which docs/reference/charter.md defines.
+	Proof         []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHeightProofResponse) Reset() {
+	*x = GetHeightProofResponse{}
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHeightProofResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHeightProofResponse) ProtoMessage() {}
+
+func (x *GetHeightProofResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHeightProofResponse.ProtoReflect.Descriptor instead.
+func (*GetHeightProofResponse) Descriptor() ([]byte, []int) {
+	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetHeightProofResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetHeightProofResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type GetAccountRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An address, in hexadecimal.
@@ -169,7 +278,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_megablock_api_v1_charter_proto_msgTypes[2]
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -181,7 +290,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_charter_proto_msgTypes[2]
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,7 +303,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{2}
+	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetAccountRequest) GetAccount() string {
@@ -237,7 +346,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_megablock_api_v1_charter_proto_msgTypes[3]
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +358,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_charter_proto_msgTypes[3]
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +371,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{3}
+	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetAccountResponse) GetHeight() uint64 {
@@ -317,7 +426,7 @@ type GetVotesRequest struct {
 
 func (x *GetVotesRequest) Reset() {
 	*x = GetVotesRequest{}
-	mi := &file_megablock_api_v1_charter_proto_msgTypes[4]
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +438,7 @@ func (x *GetVotesRequest) String() string {
 func (*GetVotesRequest) ProtoMessage() {}
 
 func (x *GetVotesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_charter_proto_msgTypes[4]
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +451,7 @@ func (x *GetVotesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVotesRequest.ProtoReflect.Descriptor instead.
 func (*GetVotesRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{4}
+	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetVotesRequest) GetMinHeight() uint64 {
@@ -364,7 +473,7 @@ type GetVotesResponse struct {
 
 func (x *GetVotesResponse) Reset() {
 	*x = GetVotesResponse{}
-	mi := &file_megablock_api_v1_charter_proto_msgTypes[5]
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +485,7 @@ func (x *GetVotesResponse) String() string {
 func (*GetVotesResponse) ProtoMessage() {}
 
 func (x *GetVotesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_charter_proto_msgTypes[5]
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +498,7 @@ func (x *GetVotesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVotesResponse.ProtoReflect.Descriptor instead.
 func (*GetVotesResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{5}
+	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetVotesResponse) GetHeight() uint64 {
@@ -427,7 +536,7 @@ type CouncilVote struct {
 
 func (x *CouncilVote) Reset() {
 	*x = CouncilVote{}
-	mi := &file_megablock_api_v1_charter_proto_msgTypes[6]
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +548,7 @@ func (x *CouncilVote) String() string {
 func (*CouncilVote) ProtoMessage() {}
 
 func (x *CouncilVote) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_charter_proto_msgTypes[6]
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +561,7 @@ func (x *CouncilVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CouncilVote.ProtoReflect.Descriptor instead.
 func (*CouncilVote) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{6}
+	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CouncilVote) GetSlot() uint32 {
@@ -491,7 +600,14 @@ const file_megablock_api_v1_charter_proto_rawDesc = "" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x1f\n" +
 	"\vnode_hashes\x18\x04 \x01(\fR\n" +
 	"nodeHashes\x12\x12\n" +
-	"\x04head\x18\x05 \x01(\fR\x04head\"j\n" +
+	"\x04head\x18\x05 \x01(\fR\x04head\"N\n" +
+	"\x15GetHeightProofRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\"F\n" +
+	"\x16GetHeightProofResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"j\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
@@ -529,18 +645,20 @@ func file_megablock_api_v1_charter_proto_rawDescGZIP() []byte {
 	return file_megablock_api_v1_charter_proto_rawDescData
 }
 
-var file_megablock_api_v1_charter_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_megablock_api_v1_charter_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_megablock_api_v1_charter_proto_goTypes = []any{
-	(*GetLinksRequest)(nil),    // 0: megablock.api.v1.GetLinksRequest
-	(*GetLinksResponse)(nil),   // 1: megablock.api.v1.GetLinksResponse
-	(*GetAccountRequest)(nil),  // 2: megablock.api.v1.GetAccountRequest
-	(*GetAccountResponse)(nil), // 3: megablock.api.v1.GetAccountResponse
-	(*GetVotesRequest)(nil),    // 4: megablock.api.v1.GetVotesRequest
-	(*GetVotesResponse)(nil),   // 5: megablock.api.v1.GetVotesResponse
-	(*CouncilVote)(nil),        // 6: megablock.api.v1.CouncilVote
+	(*GetLinksRequest)(nil),        // 0: megablock.api.v1.GetLinksRequest
+	(*GetLinksResponse)(nil),       // 1: megablock.api.v1.GetLinksResponse
+	(*GetHeightProofRequest)(nil),  // 2: megablock.api.v1.GetHeightProofRequest
+	(*GetHeightProofResponse)(nil), // 3: megablock.api.v1.GetHeightProofResponse
+	(*GetAccountRequest)(nil),      // 4: megablock.api.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),     // 5: megablock.api.v1.GetAccountResponse
+	(*GetVotesRequest)(nil),        // 6: megablock.api.v1.GetVotesRequest
+	(*GetVotesResponse)(nil),       // 7: megablock.api.v1.GetVotesResponse
+	(*CouncilVote)(nil),            // 8: megablock.api.v1.CouncilVote
 }
 var file_megablock_api_v1_charter_proto_depIdxs = []int32{
-	6, // 0: megablock.api.v1.GetVotesResponse.votes:type_name -> megablock.api.v1.CouncilVote
+	8, // 0: megablock.api.v1.GetVotesResponse.votes:type_name -> megablock.api.v1.CouncilVote
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -559,7 +677,7 @@ func file_megablock_api_v1_charter_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_megablock_api_v1_charter_proto_rawDesc), len(file_megablock_api_v1_charter_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

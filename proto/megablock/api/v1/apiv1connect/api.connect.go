@@ -63,6 +63,9 @@ const (
 	NodeServiceGetHistoryProcedure = "/megablock.api.v1.NodeService/GetHistory"
 	// NodeServiceGetLinksProcedure is the fully-qualified name of the NodeService's GetLinks RPC.
 	NodeServiceGetLinksProcedure = "/megablock.api.v1.NodeService/GetLinks"
+	// NodeServiceGetHeightProofProcedure is the fully-qualified name of the NodeService's
+	// GetHeightProof RPC.
+	NodeServiceGetHeightProofProcedure = "/megablock.api.v1.NodeService/GetHeightProof"
 	// NodeServiceGetAccountProcedure is the fully-qualified name of the NodeService's GetAccount RPC.
 	NodeServiceGetAccountProcedure = "/megablock.api.v1.NodeService/GetAccount"
 	// NodeServiceGetVotesProcedure is the fully-qualified name of the NodeService's GetVotes RPC.
@@ -103,6 +106,9 @@ type NodeServiceClient interface {
 	GetHistory(context.Context, *connect.Request[v1.GetHistoryRequest]) (*connect.Response[v1.GetHistoryResponse], error)
 	// GetLinks returns the links that lead from the genesis to the newest charter.
 	GetLinks(context.Context, *connect.Request[v1.GetLinksRequest]) (*connect.Response[v1.GetLinksResponse], error)
+	// GetHeightProof shows that a past height is part of the chain that today's
+	// validators sign. It needs charter format 4.
+	GetHeightProof(context.Context, *connect.Request[v1.GetHeightProofRequest]) (*connect.Response[v1.GetHeightProofResponse], error)
 	// GetAccount returns an account's row, without proof.
 	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
 	// GetVotes returns the votes for motions that have not passed, without proof.
@@ -199,6 +205,13 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getHeightProof: connect.NewClient[v1.GetHeightProofRequest, v1.GetHeightProofResponse](
+			httpClient,
+			baseURL+NodeServiceGetHeightProofProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("GetHeightProof")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getAccount: connect.NewClient[v1.GetAccountRequest, v1.GetAccountResponse](
 			httpClient,
 			baseURL+NodeServiceGetAccountProcedure,
@@ -242,6 +255,7 @@ type nodeServiceClient struct {
 	streamMegablocks *connect.Client[v1.StreamMegablocksRequest, v1.StreamMegablocksResponse]
 	getHistory       *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
 	getLinks         *connect.Client[v1.GetLinksRequest, v1.GetLinksResponse]
+	getHeightProof   *connect.Client[v1.GetHeightProofRequest, v1.GetHeightProofResponse]
 	getAccount       *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
 	getVotes         *connect.Client[v1.GetVotesRequest, v1.GetVotesResponse]
 	getPass          *connect.Client[v1.GetPassRequest, v1.GetPassResponse]
@@ -303,6 +317,11 @@ func (c *nodeServiceClient) GetLinks(ctx context.Context, req *connect.Request[v
 	return c.getLinks.CallUnary(ctx, req)
 }
 
+// GetHeightProof calls megablock.api.v1.NodeService.GetHeightProof.
+func (c *nodeServiceClient) GetHeightProof(ctx context.Context, req *connect.Request[v1.GetHeightProofRequest]) (*connect.Response[v1.GetHeightProofResponse], error) {
+	return c.getHeightProof.CallUnary(ctx, req)
+}
+
 // GetAccount calls megablock.api.v1.NodeService.GetAccount.
 func (c *nodeServiceClient) GetAccount(ctx context.Context, req *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error) {
 	return c.getAccount.CallUnary(ctx, req)
@@ -353,6 +372,9 @@ type NodeServiceHandler interface {
 	GetHistory(context.Context, *connect.Request[v1.GetHistoryRequest]) (*connect.Response[v1.GetHistoryResponse], error)
 	// GetLinks returns the links that lead from the genesis to the newest charter.
 	GetLinks(context.Context, *connect.Request[v1.GetLinksRequest]) (*connect.Response[v1.GetLinksResponse], error)
+	// GetHeightProof shows that a past height is part of the chain that today's
+	// validators sign. It needs charter format 4.
+	GetHeightProof(context.Context, *connect.Request[v1.GetHeightProofRequest]) (*connect.Response[v1.GetHeightProofResponse], error)
 	// GetAccount returns an account's row, without proof.
 	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
 	// GetVotes returns the votes for motions that have not passed, without proof.
@@ -445,6 +467,13 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceGetHeightProofHandler := connect.NewUnaryHandler(
+		NodeServiceGetHeightProofProcedure,
+		svc.GetHeightProof,
+		connect.WithSchema(nodeServiceMethods.ByName("GetHeightProof")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServiceGetAccountHandler := connect.NewUnaryHandler(
 		NodeServiceGetAccountProcedure,
 		svc.GetAccount,
@@ -496,6 +525,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceGetHistoryHandler.ServeHTTP(w, r)
 		case NodeServiceGetLinksProcedure:
 			nodeServiceGetLinksHandler.ServeHTTP(w, r)
+		case NodeServiceGetHeightProofProcedure:
+			nodeServiceGetHeightProofHandler.ServeHTTP(w, r)
 		case NodeServiceGetAccountProcedure:
 			nodeServiceGetAccountHandler.ServeHTTP(w, r)
 		case NodeServiceGetVotesProcedure:
@@ -555,6 +586,10 @@ func (UnimplementedNodeServiceHandler) GetHistory(context.Context, *connect.Requ
 
 func (UnimplementedNodeServiceHandler) GetLinks(context.Context, *connect.Request[v1.GetLinksRequest]) (*connect.Response[v1.GetLinksResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("megablock.api.v1.NodeService.GetLinks is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) GetHeightProof(context.Context, *connect.Request[v1.GetHeightProofRequest]) (*connect.Response[v1.GetHeightProofResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("megablock.api.v1.NodeService.GetHeightProof is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error) {

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file megablock/api/v1/charter.proto.
  */
 export const file_megablock_api_v1_charter: GenFile = /*@__PURE__*/
-  fileDesc("Ch5tZWdhYmxvY2svYXBpL3YxL2NoYXJ0ZXIucHJvdG8SEG1lZ2FibG9jay5hcGkudjEiNAoPR2V0TGlua3NSZXF1ZXN0Eg0KBWZpcnN0GAEgASgNEhIKCm1pbl9oZWlnaHQYAiABKAQiaQoQR2V0TGlua3NSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFbGlua3MYAiADKAwSEwoLY2VydGlmaWNhdGUYAyABKAwSEwoLbm9kZV9oYXNoZXMYBCABKAwSDAoEaGVhZBgFIAEoDCJLChFHZXRBY2NvdW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgJEhIKCm1pbl9oZWlnaHQYAiABKAQSEQoJcmVmZXJlbmNlGAMgASgEIm8KEkdldEFjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSCwoDcm93GAIgASgMEg4KBmNyZWRpdBgDIAEoBBIMCgRyYXRlGAQgASgEEg0KBXF1b3RhGAUgASgEEg8KB3NldHRsZWQYBiABKAgiJQoPR2V0Vm90ZXNSZXF1ZXN0EhIKCm1pbl9oZWlnaHQYASABKAQiYAoQR2V0Vm90ZXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDgoGbnVtYmVyGAIgASgEEiwKBXZvdGVzGAMgAygLMh0ubWVnYWJsb2NrLmFwaS52MS5Db3VuY2lsVm90ZSJBCgtDb3VuY2lsVm90ZRIMCgRzbG90GAEgASgNEg4KBm1vdGlvbhgCIAEoCRIUCgx0aW1lX3VuaXhfbXMYAyABKANCOlo4dGlkZXdhdGVyLmV4YW1wbGUvbWVnYWJsb2NrL3Byb3RvL21lZ2FibG9jay9hcGkvdjE7YXBpdjFiBnByb3RvMw");
+  fileDesc("Ch5tZWdhYmxvY2svYXBpL3YxL2NoYXJ0ZXIucHJvdG8SEG1lZ2FibG9jay5hcGkudjEiNAoPR2V0TGlua3NSZXF1ZXN0Eg0KBWZpcnN0GAEgASgNEhIKCm1pbl9oZWlnaHQYAiABKAQiaQoQR2V0TGlua3NSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFbGlua3MYAiADKAwSEwoLY2VydGlmaWNhdGUYAyABKAwSEwoLbm9kZV9oYXNoZXMYBCABKAwSDAoEaGVhZBgFIAEoDCI7ChVHZXRIZWlnaHRQcm9vZlJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEhIKCm1pbl9oZWlnaHQYAiABKAQiNwoWR2V0SGVpZ2h0UHJvb2ZSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFcHJvb2YYAiABKAwiSwoRR2V0QWNjb3VudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoCRISCgptaW5faGVpZ2h0GAIgASgEEhEKCXJlZmVyZW5jZRgDIAEoBCJvChJHZXRBY2NvdW50UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgsKA3JvdxgCIAEoDBIOCgZjcmVkaXQYAyABKAQSDAoEcmF0ZRgEIAEoBBINCgVxdW90YRgFIAEoBBIPCgdzZXR0bGVkGAYgASgIIiUKD0dldFZvdGVzUmVxdWVzdBISCgptaW5faGVpZ2h0GAEgASgEImAKEEdldFZvdGVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEg4KBm51bWJlchgCIAEoBBIsCgV2b3RlcxgDIAMoCzIdLm1lZ2FibG9jay5hcGkudjEuQ291bmNpbFZvdGUiQQoLQ291bmNpbFZvdGUSDAoEc2xvdBgBIAEoDRIOCgZtb3Rpb24YAiABKAkSFAoMdGltZV91bml4X21zGAMgASgDQjpaOHRpZGV3YXRlci5leGFtcGxlL21lZ2FibG9jay9wcm90by9tZWdhYmxvY2svYXBpL3YxO2FwaXYxYgZwcm90bzM");
 
 /**
  * @generated from message megablock.api.v1.GetLinksRequest
@@ -83,6 +83,59 @@ export const GetLinksResponseSchema: GenMessage<GetLinksResponse> = /*@__PURE__*
   messageDesc(file_megablock_api_v1_charter, 1);
 
 /**
+ * @generated from message megablock.api.v1.GetHeightProofRequest
+ */
+export type GetHeightProofRequest = Message<"megablock.api.v1.GetHeightProofRequest"> & {
+  /**
+   * The height to prove.
+   *
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * The lowest height whose certificate may anchor the proof, such as the
+   * first of today's validators. A node that is behind waits briefly.
+   *
+   * @generated from field: uint64 min_height = 2;
+   */
+  minHeight: bigint;
+};
+
+/**
+ * Describes the message megablock.api.v1.GetHeightProofRequest.
+ * Use `create(GetHeightProofRequestSchema)` to create a new message.
+ */
+export const GetHeightProofRequestSchema: GenMessage<GetHeightProofRequest> = /*@__PURE__*/
+  messageDesc(file_megablock_api_v1_charter, 2);
+
+/**
+ * @generated from message megablock.api.v1.GetHeightProofResponse
+ */
+export type GetHeightProofResponse = Message<"megablock.api.v1.GetHeightProofResponse"> & {
+  /**
+   * The height of the anchor.
+   *
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * The canonical proof of a height, which docs/reference/charter.md defines.
+   *
+   * @generated from field: bytes proof = 2;
+   */
+  proof: Uint8Array;
+};
+
+/**
+ * Describes the message megablock.api.v1.GetHeightProofResponse.
+ * Use `create(GetHeightProofResponseSchema)` to create a new message.
+ */
+export const GetHeightProofResponseSchema: GenMessage<GetHeightProofResponse> = /*@__PURE__*/
+  messageDesc(file_megablock_api_v1_charter, 3);
+
+/**
  * @generated from message megablock.api.v1.GetAccountRequest
  */
 export type GetAccountRequest = Message<"megablock.api.v1.GetAccountRequest"> & {
@@ -113,7 +166,7 @@ export type GetAccountRequest = Message<"megablock.api.v1.GetAccountRequest"> & 
  * Use `create(GetAccountRequestSchema)` to create a new message.
  */
 export const GetAccountRequestSchema: GenMessage<GetAccountRequest> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_charter, 2);
+  messageDesc(file_megablock_api_v1_charter, 4);
 
 /**
  * @generated from message megablock.api.v1.GetAccountResponse
@@ -163,7 +216,7 @@ export type GetAccountResponse = Message<"megablock.api.v1.GetAccountResponse"> 
  * Use `create(GetAccountResponseSchema)` to create a new message.
  */
 export const GetAccountResponseSchema: GenMessage<GetAccountResponse> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_charter, 3);
+  messageDesc(file_megablock_api_v1_charter, 5);
 
 /**
  * @generated from message megablock.api.v1.GetVotesRequest
@@ -182,7 +235,7 @@ export type GetVotesRequest = Message<"megablock.api.v1.GetVotesRequest"> & {
  * Use `create(GetVotesRequestSchema)` to create a new message.
  */
 export const GetVotesRequestSchema: GenMessage<GetVotesRequest> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_charter, 4);
+  messageDesc(file_megablock_api_v1_charter, 6);
 
 /**
  * @generated from message megablock.api.v1.GetVotesResponse
@@ -211,7 +264,7 @@ export type GetVotesResponse = Message<"megablock.api.v1.GetVotesResponse"> & {
  * Use `create(GetVotesResponseSchema)` to create a new message.
  */
 export const GetVotesResponseSchema: GenMessage<GetVotesResponse> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_charter, 5);
+  messageDesc(file_megablock_api_v1_charter, 7);
 
 /**
  * A CouncilVote is one validator's support for a motion.
@@ -244,5 +297,5 @@ export type CouncilVote = Message<"megablock.api.v1.CouncilVote"> & {
  * Use `create(CouncilVoteSchema)` to create a new message.
  */
 export const CouncilVoteSchema: GenMessage<CouncilVote> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_charter, 6);
+  messageDesc(file_megablock_api_v1_charter, 8);
 

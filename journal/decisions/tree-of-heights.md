@@ -1,0 +1,40 @@
+# A tree of heights under the node's root
+
+**The problem.** Keys with two thirds of a past roster can sign any manifest for the heights of their time. [Polls](../bugs/client/retired-keys-forged-their-time.md) caught that only where enough validators kept the height.
+Where only an archive did, the client believed the archive, and two rival certificates left a reference undecided. Two marked tests showed both.
+
+**The decision.** Under format 4 the head holds the right edge of an append-only Merkle tree over all earlier heights. [The reference](../../docs/reference/charter.md#proofs-of-heights) has the format.
+The edge is part of the state, so a snapshot brings it, and a validator that prunes needs nothing else. It costs 32 bytes for each bit that is set in the number of heights: about 450 bytes a record after a year, by arithmetic.
+
+## What the leaf covers
+
+The first plan had the manifest alone. But a certificate also gives its header's time, which clients show and the SQL index checks, and retired keys could have put the true manifest under another header.
+The next manifest carries that time, so the leaf is added when the next height is ordered, and covers both. The tentative height above an undecided block is already keyed by the same two.
+
+## Where the tree is stored
+
+| Option | Verdict |
+|---|---|
+| Every node of the tree, for ever | 64 bytes a height on validators that prune, and a protocol to fetch it after a wipe. |
+| Nothing: read the edges from the records | A path needs up to 30 records, and a busy height's has a megabyte. Heights from before format 4 have no edge. |
+| **With each height, its leaf and the edge before it** | Chosen. The siblings on the left are that edge. One on the right is the smallest peaks before its last leaf, folded onto that leaf. So a path reads one entry for each level at most, and the entries are written and deleted with their heights. Snapshots, backfills and pruning needed no rule. It stores the edge twice. |
+
+## Gaps
+
+A path to today's tree needs some of the heights in between. An archive that was away for longer than its peers' retention has a gap for good, and at the next change of keys all that lies below would have become unprovable.
+So each charter names the root at its announcement, and a gap costs only the heights since the last charter before it.
+
+A wrong guess: that the links alone would then do, without an anchor. Retired keys can sign a link to a charter with the true validators and a false root, under which today's certificates verify. So a root counts only if the anchor's own charter is that charter or follows it.
+The 64 heights of notice are also signed by the old roster after the announcement, and need the anchor's tree or a later charter.
+
+## Heights from before format 4
+
+The motion that sets the format cannot name their root, since it does not know at which height it will pass, and no validator can compute it afterwards from its state. So a second motion names it, which `amend earlier-heights` computes from an archive.
+That command trusts no old signature: it follows the headers' hashes up to a certificate of today's validators. It must go that far, and not stop at the first height with a proof, because a proof does not cover a header's link to its parent.
+Until that motion, such a height needs over a third of today's power to show it. An archive's word is no longer enough, so the default is safe and the refusal names the remedy.
+
+A network that is founded with format 4 begins its tree at height 1, before it has a charter. A node shows that it has no charter with the head itself, so in those heights the head is hashed whole.
+
+## What stays
+
+The polls stay for networks that have not passed format 4. A client that reaches only retired keys, and has saved no later link, cannot be helped.
