@@ -121,6 +121,11 @@ func Open(app App, options Options) (*Host, error) {
 	if options.Genesis.Format >= genesis.Format3 { // No earlier kit reads such a genesis, and its accounts are distinct.
 		app.KitRules, app.Recount = 1, nil
 	}
+	if options.Genesis.Format < genesis.Format4 {
+		app.LeastRules = 0
+	} else if app.LeastRules > app.newestRules() {
+		return nil, fmt.Errorf("application %s has LeastRules %d, and so needs Rules of at least that", app.Name, app.LeastRules)
+	}
 	h := &Host{
 		app:         app,
 		rulesFrom:   max(app.RulesFrom[options.Genesis.Network], options.RulesFrom),
@@ -227,7 +232,7 @@ func (h *Host) Describe(_ context.Context, rules uint64) ([]byte, error) {
 	if h.schema == nil || rules >= h.app.newestRules() {
 		return h.schema, nil
 	}
-	return h.app.describe(rules).Encode()
+	return h.app.describe(max(rules, h.app.LeastRules)).Encode()
 }
 
 // Seal returns a version's root.

@@ -27,6 +27,7 @@ type field struct {
 	size       int // of an address or byte array
 	list       *list
 	annotation *annotation
+	since      uint64 // the rules that added it, or zero
 }
 
 type shape uint8
@@ -43,11 +44,15 @@ const (
 	shapeList
 )
 
-func layoutOf[T any]() layout[T] { return appendFields(nil, reflect.TypeFor[T](), "", 0, annotation{}) }
+func layoutOf[T any]() layout[T] {
+	return layout[T](appendFields(nil, reflect.TypeFor[T](), "", 0, annotation{})).checkAdded()
+}
 
 func appendFields(fields []field, t reflect.Type, name string, offset uintptr, n annotation) []field {
 	n = n.ofType(t)
-	leaf := func(s shape) []field { return append(fields, field{name, s, offset, int(t.Size()), nil, &n}) }
+	leaf := func(s shape) []field {
+		return append(fields, field{name, s, offset, int(t.Size()), nil, &n, n.since()})
+	}
 	switch kind := t.Kind(); {
 	case t == reflect.TypeFor[Address]():
 		return leaf(shapeAddress)
@@ -97,7 +102,7 @@ func (l layout[T]) String() string {
 
 // append appends what [format.Values.Append] would.
 func (l layout[T]) append(b []byte, record *T) []byte {
-	return appendValues(b, l, unsafe.Pointer(record))
+	return appendValues(b, l.written(record), unsafe.Pointer(record))
 }
 
 func appendValues(b []byte, fields []field, record unsafe.Pointer) []byte {
@@ -152,6 +157,9 @@ func cutFields(fields []field, record unsafe.Pointer, b []byte) (_ []byte, ok bo
 			}
 			*(*uint64)(at), b = n, b[1+size:]
 			continue
+		}
+		if f.since > 0 && len(b) == 0 {
+			break
 		}
 		value, rest, err := format.CutValue(b)
 		if f.shape == shapeList && err == nil && value.Kind == format.KindUint {

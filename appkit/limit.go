@@ -88,6 +88,8 @@ func foundersOf(g *genesis.Genesis) func() map[Address]bool {
 	})
 }
 
+const numberWidth = 1 + binary.MaxVarintLen64
+
 // widthOf returns a record's bytes, in which every number counts as the longest.
 func widthOf(key, value []byte) (width int) {
 	if len(value) > 0 {
@@ -99,7 +101,7 @@ func widthOf(key, value []byte) (width int) {
 			return width + len(value)
 		}
 		if v.Kind == format.KindUint {
-			width += 1 + binary.MaxVarintLen64
+			width += numberWidth
 		} else {
 			width += len(value) - len(rest)
 		}
@@ -114,7 +116,8 @@ func (e *execution) checkSize(item *protocol.Item, leg protocol.Leg, before trie
 	rejection := e.runner.limit.check(before, after)
 	if e.founders != nil && sizeLimit(after.Bytes) > e.runner.limit {
 		bought := item.LegGrowth != nil && (e.freeGrowth == nil || *item.LegGrowth > *e.freeGrowth && checkGrowth(before, after, 0, *item.LegGrowth-*e.freeGrowth) == nil)
-		numbers := e.weighs && e.widened <= 0 && after.Records <= before.Records
+		// A number that later rules have added counts as if it had always been there.
+		numbers := e.weighs && e.widened <= e.runner.leg.added*numberWidth && after.Records <= before.Records
 		rejection = e.runner.limit.checkReserve(before, after, bought || numbers || e.founders()[*cmp.Or(leg.Sender, &item.Sender)])
 	}
 	if rejection == nil && item.LegGrowth != nil && !e.runner.leg.due {

@@ -55,6 +55,7 @@ func Returning[A, R any](run func(*Leg, A) (R, error)) func(*Leg) error {
 		if leg.survey != nil {
 			return leg.survey.found(leg.Method, takes, gives)
 		}
+		takes := takes.under(leg.Rules)
 		args, ok := takes.decode(leg.args)
 		if !ok {
 			return Reject(CodeMalformed, "want %s%s", leg.Method, takes)

@@ -84,6 +84,7 @@ func (app App) describe(rules uint64) *schema.Schema {
 			return err
 		})
 	}
+	dropAddedAfter(rules, s)
 	return s
 }
 
@@ -161,7 +162,10 @@ func (n annotation) ofType(t reflect.Type) annotation {
 }
 
 func (n annotation) ofField(f reflect.StructField) annotation {
-	n.tags, n.name = f.Tag, cmp.Or(f.Tag.Get("name"), strings.ToLower(f.Name))
+	n.tags, n.name = f.Tag, strings.ToLower(f.Name)
+	if name, ok := f.Tag.Lookup("name"); ok {
+		n.name = name
+	}
 	return n
 }
 
@@ -179,7 +183,7 @@ func (n annotation) ofElement(i, count int) annotation {
 
 func (n annotation) describe(f field) schema.Field {
 	d := schema.Field{Type: [...]schema.Type{schema.Number, schema.Text, schema.Address, schema.Bytes, schema.Bytes, schema.Portion, schema.Bool, schema.Integer, schema.List}[f.shape]}
-	d.Name = cmp.Or(strings.TrimPrefix(n.name+n.suffix, "."), string(d.Type))
+	d.Name, d.Since = cmp.Or(strings.TrimPrefix(n.name+n.suffix, "."), string(d.Type)), f.since
 	if f.shape == shapeArray {
 		d.Size = f.size
 	}

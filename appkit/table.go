@@ -47,6 +47,7 @@ type state struct {
 	// application's and must never become a result.
 	inView  bool
 	scratch []byte
+	added   int    // how many numbers with the tag since the records that were set have
 	survey  survey // nil, unless the call is only to learn of types
 }
 
@@ -134,6 +135,7 @@ func (t *Table[K, R]) Set(w Writer, key K, record R) {
 	s.scratch = t.appendKey(s.scratch[:0], &key)
 	keyBytes := len(s.scratch)
 	s.scratch = t.record.append(s.scratch, &record)
+	s.added += len(t.record.written(&record)) - len(t.record.under(0))
 	s.put(s.scratch[:keyBytes], s.scratch[keyBytes:])
 }
 

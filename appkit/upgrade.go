@@ -56,7 +56,7 @@ func distinct(a, b []field) bool {
 			return false
 		}
 	}
-	return len(a) != len(b)
+	return len(a) > len(b) && a[len(b)].since == 0 || len(b) > len(a) && b[len(a)].since == 0
 }
 
 // kinds returns those that the field's first value may have.

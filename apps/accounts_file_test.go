@@ -94,7 +94,7 @@ func TestALedgerOffersRules2OnlyOnceItHasItsAccountsFile(t *testing.T) {
 		t.Errorf("without the file it offers rules %d", newest())
 	}
 	must.Get(genesis.SaveAccounts(g.AccountsPath(), accounts))
-	for newest() != 2 {
+	for newest() < 2 {
 		time.Sleep(time.Millisecond)
 	}
 }

@@ -31,9 +31,17 @@ function take(asset, portion) {
   if (portion === "all") emit("took", asset, n);
   return n;
 }
+const NOBODY = "@" + "0".repeat(64);
+function tally(account, asset, n, side, other) { // after a posting, which only the ledger counts
+  if (leg.app !== "ledger" || (leg.rules < 3 && leg.format < 4)) return;
+  const r = acct(account), sum = H(u64be(r[5] ?? 0n), u64be(n), side, unhex((other === account ? NOBODY : other).slice(1)), asset);
+  r.splice(4, 2, (r[4] ?? 0n) + 1n, sum.readBigUInt64BE() | (1n << 63n));
+}
+const charge = (asset, n, to = NOBODY) => { debit(me(), known(asset), n); tally(leg.sender, asset, n, 1, to); };
+const credit = (to, asset, n) => { add(acct(to), known(asset), n); tally(to, asset, n, 0, leg.sender); };
 const purses = { // the same in ledger, exchange and lending
-  "deposit @ap": (to, a, p) => { const i = known(a), n = take(a, p); add(acct(to), i, n); },
-  payout: (a, n) => { const i = amountOf(a, n); debit(me(), i, n); give(a, n); },
+  "deposit @ap": (to, a, p) => { known(a); credit(to, a, take(a, p)); },
+  payout: (a, n) => { amountOf(a, n); charge(a, n); give(a, n); },
 };
 
 function exchange(p, asset, n) {
@@ -117,10 +125,10 @@ const till = { "sponsor p": (p) => fee(usd(p)), "sweep n": (n) => { positive(n);
 // integers n amount, i object, o pool, l lower limit, m upper limit, s seconds, t tip, c choice, r reference, d round. "?" marks a named query.
 export const RULES = {
   ledger: {
-    "transfer @an": (to, a, n) => { const i = amountOf(a, n); must(to !== leg.sender, "invalid"); debit(me(), i, n); add(acct(to), i, n); },
+    "transfer @an": (to, a, n) => { amountOf(a, n); must(to !== leg.sender, "invalid"); charge(a, n, to); credit(to, a, n); },
     "withdraw an": purses.payout, "deposit @ap": purses["deposit @ap"],
-    "issue @an": (to, a, n) => { const i = amountOf(a, n); only(get("issuer")[0]); add(get("supply"), i, n); add(acct(to), i, n); },
-    "burn an": (a, n) => { const i = amountOf(a, n); debit(me(), i, n); add(get("supply"), i, -n); },
+    "issue @an": (to, a, n) => { const i = amountOf(a, n); only(get("issuer")[0]); add(get("supply"), i, n); credit(to, a, n); },
+    "burn an": (a, n) => { const i = amountOf(a, n); charge(a, n); add(get("supply"), i, -n); },
     "?balance @a": (who, a) => [acct(who)[known(a)]],
   },
   exchange: {
@@ -264,6 +272,7 @@ export class Model {
   tries = {};
   constructor(genesis, funded) {
     const N = BigInt(funded.length), op = funded[0], S = L + (N * F) / 100n, w = (app, key, record) => this.write(0, app, key, record);
+    this.format = genesis.format ?? 0;
     this.holdings = Object.fromEntries(genesis.applications.map((a) => [a.name, Object.fromEntries(ASSETS.map((x) => [x, BigInt(a.holdings?.[x] ?? 0)]))]));
     for (const app in RULES) this.tries[app] = set(null, H(ANCHOR), trieLeaf(ANCHOR, 0));
     for (const a of funded) {
@@ -293,7 +302,7 @@ export class Model {
   root(app) { return hex(rootOf(this.tries[app])); }
   begin(height, time, sender) {
     const touched = new Map(), model = this;
-    return (leg = { sender, height: BigInt(height), now: BigInt(Math.floor(time / 1000)), coins: {}, loans: {}, returned: [], events: [], touched,
+    return (leg = { sender, format: this.format, height: BigInt(height), now: BigInt(Math.floor(time / 1000)), coins: {}, loans: {}, returned: [], events: [], touched,
       put(key, record) { touched.set(`${this.app} ${key}`, [this.app, key, record]); return record; },
       get(key) { return touched.has(`${this.app} ${key}`) ? touched.get(`${this.app} ${key}`)[2] : this.put(key, model.read(height, this.app, key)?.slice() ?? null); } });
   }

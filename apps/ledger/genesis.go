@@ -86,7 +86,7 @@ func open(g *appkit.Genesis, a Asset) error {
 	issuers.Set(g, asset.Name(a.Name), a.Issuer)
 	u := unitOf(a.Name)
 	for _, b := range a.Balances {
-		u.credit(g, b.Account, b.Amount)
+		_ = u.enter(g, Posting{Account: b.Account, Amount: b.Amount}, false) // only a debit can fail
 	}
 	u.setSupply(g, total)
 	return nil
@@ -100,7 +100,7 @@ func demonstrate(g *appkit.Genesis) error {
 	}
 	funding := asset.FundingAmong(len(g.Accounts))
 	for _, address := range g.Accounts {
-		accounts.Set(g, address, asset.Each(funding))
+		accounts.Set(g, address, account{balances: asset.Each(funding)})
 	}
 	issuer.Set(g, operator)
 	supply.Set(g, asset.Each(appkit.Mul(uint64(len(g.Accounts)), funding)))

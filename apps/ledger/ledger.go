@@ -9,7 +9,7 @@ import (
 
 // App is the ledger.
 var App = appkit.App{
-	Name: "ledger", Version: "3", Rules: 2, KitRules: 2, Genesis: genesis, Recount: recount, Room: rule.RoomForAccounts,
+	Name: "ledger", Version: "4", Rules: 3, KitRules: 2, LeastRules: TallyRules, Genesis: genesis, Recount: recount, Room: rule.RoomForAccounts,
 	Run: appkit.Methods{
 		"transfer": appkit.Method(transfer),
 		"withdraw": appkit.Method(withdraw),
@@ -34,7 +34,7 @@ func transfer(leg *appkit.Leg, a payment) error {
 	if a.to == leg.Sender {
 		return appkit.Reject(rule.Invalid, "the sender is the recipient")
 	}
-	if err := u.debit(leg, a.Amount); err != nil {
+	if err := u.post(leg, Posting{Account: leg.Sender, Amount: a.Amount, Debit: true, Counterparty: a.to}); err != nil {
 		return err
 	}
 	u.credit(leg, a.to, a.Amount)

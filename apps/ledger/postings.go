@@ -25,19 +25,21 @@ type Posting struct {
 	Counterparty format.Address
 }
 
+func creditOf(actor, account format.Address, asset string, amount uint64) Posting {
+	p := Posting{Account: account, Asset: asset, Amount: amount}
+	if account != actor {
+		p.Counterparty = actor
+	}
+	return p
+}
+
 // Postings returns all changes of balances that an applied leg made, given whom it acted for and the
 // purse before and after it. It fails for a call that this release of the ledger would not have applied.
 func Postings(actor format.Address, call format.Call, before, after format.Purse) ([]Posting, error) {
 	is := func(kinds ...format.Kind) bool {
 		return slices.EqualFunc(call.Args, kinds, func(v format.Value, k format.Kind) bool { return v.Kind == k })
 	}
-	paid := func(amount uint64) Posting {
-		p := Posting{Account: call.Args[0].Address(), Asset: call.Args[1].Data, Amount: amount}
-		if p.Account != actor {
-			p.Counterparty = actor
-		}
-		return p
-	}
+	paid := func(amount uint64) Posting { return creditOf(actor, call.Args[0].Address(), call.Args[1].Data, amount) }
 	const address, text, number = format.KindAddress, format.KindText, format.KindUint
 	switch m := call.Method; {
 	case m == "transfer" && is(address, text, number):
@@ -105,10 +107,7 @@ func BalanceKey(account format.Address, name string) (key []byte, read func(valu
 		}
 	}
 	return accounts.Key(account), func(value []byte) (uint64, error) {
-		if value == nil {
-			return 0, nil
-		}
-		amounts, err := accounts.Parse(value)
-		return amounts[u.id], err
+		record, err := parseAccount(value)
+		return record.balances[u.id], err
 	}
 }

@@ -15,6 +15,8 @@ var (
 	FormerRelease = sync.OnceValues(func() (string, error) { return buildRelease("be37683f148c9201b81a96a40f556997e422186d") })
 	// CharteredRelease is the first that did.
 	CharteredRelease = sync.OnceValues(func() (string, error) { return buildRelease("5083a1bdfafb1d40ac1d313d2ca65739e4187ccb") })
+	// Format3Release is the last before charter format 4.
+	Format3Release = sync.OnceValues(func() (string, error) { return buildRelease("ee4f8228038b8211f6a172c2b1418d31e3ea70d1") })
 )
 
 func buildRelease(commit string) (string, error) {

@@ -15,6 +15,13 @@ import (
 	"tidewater.example/megablock/internal/node/config"
 )
 
+// rulesAdvice returns the first motion by which a node's status would give applications their newest rules.
+func rulesAdvice(v *Node) string {
+	_, motion, _ := strings.Cut(strings.Join(v.Status().GetWarnings(), " "), "every node has them, have the council pass '")
+	motion, _, _ = strings.Cut(motion, "'")
+	return motion
+}
+
 // The earlier release founds a chain that lists an account twice, and lets a seller use a reference again.
 func TestTheMotionThatTheStatusGivesMendsAnOldChainsApplications(t *testing.T) {
 	n := NewNetworkOf(t, BuiltIn("ledger", "invoices"), 1)
@@ -37,11 +44,6 @@ func TestTheMotionThatTheStatusGivesMendsAnOldChainsApplications(t *testing.T) {
 	one := format.Uint(1)
 	issue, waive := client.Leg("invoices", "issue", format.Uint(5000), Payee.Value(), one, format.Uint(3600), format.Uint(0)),
 		client.Leg("invoices", "waive", format.AddressOf(Alice).Value(), format.Uint(5000), one)
-	advice := func() string {
-		_, motion, _ := strings.Cut(strings.Join(v.Status().GetWarnings(), " "), "every node has them, have the council pass '")
-		motion, _, _ = strings.Cut(motion, "'")
-		return motion
-	}
 
 	v.Program = must.Get(CharteredRelease())
 	Start(v)
@@ -55,9 +57,9 @@ func TestTheMotionThatTheStatusGivesMendsAnOldChainsApplications(t *testing.T) {
 	v.Program = ""
 	Start(v)
 	AwaitReady(v)
-	n.Pass(advice())
-	if codes := send(issue) + send(waive) + send(Tip().Legs...) + "," + send(issue); codes != ",taken" || advice() != "" {
-		t.Errorf("under the new rules the codes are %q, and the status advises %q", codes, advice())
+	n.Pass(rulesAdvice(v))
+	if codes := send(issue) + send(waive) + send(Tip().Legs...) + "," + send(issue); codes != ",taken" || rulesAdvice(v) != "" {
+		t.Errorf("under the new rules the codes are %q, and the status advises %q", codes, rulesAdvice(v))
 	}
 
 	t.Log("both applications replay all of it, and every root is checked")

@@ -13,11 +13,15 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 )
 
-// That release makes the homes and the genesis. The chain has an archive, two amendments, an added application and an ABCI one,
-// and a vote for format 3 that it has rejected.
-func TestAChainOfTheFirstCharteredReleaseGoesOn(t *testing.T) {
+func TestAChainOfTheFirstCharteredReleaseGoesOn(t *testing.T) { chainGoesOn(t, CharteredRelease, 3) }
+
+func TestAChainOfTheReleaseWithFormat3GoesOn(t *testing.T) { chainGoesOn(t, Format3Release, 4) }
+
+// The release makes the homes and the genesis. The chain has an archive, two amendments, an added application and an ABCI one,
+// and a vote that the release has rejected, for a format that it did not know.
+func chainGoesOn(t *testing.T, release func() (string, error), unknownFormat uint64) {
 	adapter := KVStore(t, "socket")
-	former, err := CharteredRelease()
+	former, err := release()
 	Check(t, err)
 	n := foundWith(t, former, `{"name": "kv", "singles_only": true, "config": {"committed_reads": true, "deterministic_prepare": true}}`)
 	archive, b := n.Nodes[2], &Books{Network: n}
@@ -54,9 +58,9 @@ func TestAChainOfTheFirstCharteredReleaseGoesOn(t *testing.T) {
 	add(7)
 	ApplyKV(n, "count=1")
 	amend(2, "validator validator0 power 2")
-	early := SignedBy(n.Nodes[0].Key(n.Nodes[0].Home.OperatorKeyFile()), client.Vote(3, client.NodeLeg("set", format.Text("format"), format.Uint(3)))...)
+	early := SignedBy(n.Nodes[0].Key(n.Nodes[0].Home.OperatorKeyFile()), client.Vote(3, client.NodeLeg("set", format.Text("format"), format.Uint(unknownFormat)))...)
 	if outcome := must.Get(n.Client.Submit(Patient(t), early)).Outcome; outcome.Code != format.CodeUnsupported {
-		t.Fatalf("an early vote for format 3 is %v", outcome)
+		t.Fatalf("an early vote for format %d is %v", unknownFormat, outcome)
 	}
 	b.Pay(n.Client)
 
@@ -78,6 +82,8 @@ func TestAChainOfTheFirstCharteredReleaseGoesOn(t *testing.T) {
 	WantKVCount(n, "1", halt, archive)
 	add(14)
 	checkFormat3 := passFormat3(n)
+	n.Pass(rulesAdvice(n.Nodes[1]))
+	b.Pay(n.Client)
 	add(21)
 	last := ApplyKV(n, "count=2")
 	b.CheckRecovered(n.Nodes...)

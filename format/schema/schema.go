@@ -70,6 +70,8 @@ type Field struct {
 	UnitOf string `json:"unit_of,omitempty"`
 	// Of describes each element of a [List].
 	Of Fields `json:"of,omitempty"`
+	// Since, unless zero, is the rules that added the field. It may be left out together with all after it, and is then zero.
+	Since uint64 `json:"since,omitempty"`
 }
 
 // A Type says which values a field takes. A later release may add more.
@@ -221,7 +223,9 @@ func (e Entry) Usage() string {
 func (fs Fields) String() string {
 	words := make([]string, len(fs))
 	for i, f := range fs {
-		words[i] = f.String()
+		if words[i] = f.String(); f.Since > 0 {
+			words[i] = "[" + words[i] + "]"
+		}
 	}
 	return strings.Join(words, " ")
 }
@@ -236,7 +240,7 @@ func (f Field) String() string {
 	return f.Name + ":" + string(f.Type)
 }
 
-// Match reports whether there is a value of the right type for each field, and no more.
+// Match reports whether there is a value of the right type for each field that needs one, and no more.
 func (fs Fields) Match(values format.Values) bool {
 	_, ok := fs.Flatten(values)
 	return ok
@@ -259,6 +263,9 @@ func (fs Fields) flatten(flat Fields, prefix string, outer func(string) string, 
 	}
 	for _, f := range fs {
 		at := len(flat)
+		if at == len(values) && f.Since > 0 && outer == nil {
+			continue
+		}
 		if at == len(values) || !f.takes(values[at]) {
 			return nil, false
 		}

@@ -10,6 +10,8 @@ export interface Field {
   readonly type: string;
   readonly of?: readonly Field[];
   readonly size?: number;
+  /** The rules that added this number. It may be left out, and is then zero. */
+  readonly since?: number;
 }
 
 export interface SchemaEntry {
@@ -54,7 +56,9 @@ interface Types {
 type TypeOf<F extends Field, Or> = F extends { type: "list"; of: infer Of } ? Named<Of, Or>[] : (F["type"] extends keyof Types ? Types[F["type"]] : Value) | Or;
 type Named<Fields, Or> = Fields extends readonly Field[] ? { [F in Fields[number] as F["name"]]: TypeOf<F, Or> } : Record<string, never>;
 type Members<E, List extends string, Or = never> = E extends { untyped: true } ? (Value | Or)[] : Named<E extends Record<List, infer Fields> ? Fields : undefined, Or>;
-type Arguments<E, Or = never> = E extends { arguments: unknown } | { untyped: true } ? [Members<E, "arguments", Or>] : [];
+type Added<E> = E extends { arguments: readonly (infer F)[] } ? (F extends { since: number; name: infer Name extends string } ? Name : never) : never;
+type Optional<T, Names extends string> = [Names] extends [never] ? T : Omit<T, Names> & Partial<Pick<T, Names & keyof T>>;
+type Arguments<E, Or = never> = E extends { arguments: unknown } | { untyped: true } ? [Optional<Members<E, "arguments", Or>, Added<E>>] : [];
 type Entries<S, Section extends string> = S extends Record<Section, readonly (infer E extends SchemaEntry)[]> ? E : never;
 type EventOf<E> = E extends SchemaEntry ? { name: E["name"]; fields: Members<E, "arguments"> } : never;
 
@@ -86,8 +90,9 @@ function fits({ type, size }: Field, value: unknown): boolean {
 
 function flatten(fields: readonly Field[], record: ByName): (Value | Feed)[] {
   for (const name of Object.keys(record)) wellFormed(fields.some((field) => field.name === name), `there is no field "${name}"`);
-  return fields.flatMap((field) => {
-    const value = record[field.name];
+  const given = fields.findLastIndex((field) => !field.since || (record[field.name] ?? 0n) !== 0n);
+  return fields.slice(0, given + 1).flatMap((field) => {
+    const value = record[field.name] ?? (field.since ? 0n : undefined);
     if (value instanceof Feed) return [value];
     wellFormed(fits(field, value), `the field "${field.name}" is of type ${field.type}, and ${typeof value} ${String(value)} is not`);
     if (Array.isArray(value)) return [BigInt(value.length), ...value.flatMap((element: ByName) => flatten(field.of ?? [], element))];
@@ -98,7 +103,7 @@ function flatten(fields: readonly Field[], record: ByName): (Value | Feed)[] {
 /** Takes the fields from the front of the values. */
 function gather(fields: readonly Field[], values: Value[]): ByName {
   return Object.fromEntries(fields.map((field) => {
-    const raw = values.shift();
+    const raw = values.shift() ?? (field.since ? 0n : undefined);
     let value: unknown = raw;
     if (field.type === "bool" && (raw === "true" || raw === "false")) value = raw === "true";
     if (field.type === "integer" && typeof raw === "string" && /^-[1-9]\d*$/.test(raw)) value = BigInt(raw);

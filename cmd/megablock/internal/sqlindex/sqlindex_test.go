@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/megablock/apps/ledger"
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/format/schema"
-	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/pgtest"
 	"tidewater.example/megablock/internal/base/slowtest"
@@ -110,22 +110,26 @@ func TestAnIndexTakesOnlyItsNetworksNextHeights(t *testing.T) {
 // balanceChain proves one balance of USD, at any height.
 type balanceChain struct {
 	Chain
-	usd uint64
+	usd   uint64
+	tally ledger.Tally
 }
 
 func (c balanceChain) Query(context.Context, client.Query, client.ReadOptions) (*client.Answer, error) {
 	zero := format.Uint(0)
-	return &client.Answer{Value: format.Values{format.Uint(c.usd), zero, zero, zero}.Append(nil)}, nil
+	return &client.Answer{Value: format.Values{format.Uint(c.usd), zero, zero, zero, format.Uint(c.tally.Postings), format.Uint(c.tally.Digest)}.Append(nil)}, nil
 }
 
 func TestAStatementAddsUpOrFails(t *testing.T) {
 	inBoth(t, func(t *testing.T, place string) {
 		d := create(t, place)
+		var all []client.Settled
 		for height := range format.Height(4) {
-			must.Do(d.write(t.Context(), batchOf(height+1, settled("", issue(1<<height)))))
+			all = append(all, settled("", issue(1<<height)))
+			must.Do(d.write(t.Context(), batchOf(height+1, all[height])))
 		}
+		chain := balanceChain{usd: 15, tally: tallyOf(all...)}
 		period := Period{Since: time.Unix(0, 0).AddDate(0, 0, 2), Until: time.Unix(0, 0).AddDate(0, 0, 4)}
-		s := must.Get(d.Statement(t.Context(), balanceChain{usd: 15}, new(genesis.Genesis), payee, period))
+		s := must.Get(d.Statement(t.Context(), chain, tallying, payee, period))
 		got := fmt.Sprint(s.Balances, s.Unreconciled)
 		for line, err := range d.Lines(t.Context(), s) {
 			got += fmt.Sprint(" ", line.Height, line.Amount, line.Balance, err)
@@ -134,7 +138,7 @@ func TestAStatementAddsUpOrFails(t *testing.T) {
 			t.Errorf("got %s, want %s", got, want)
 		}
 		must.Get(d.db.Exec("DELETE FROM movements WHERE height = 1"))
-		if _, err := d.Statement(t.Context(), balanceChain{usd: 15}, new(genesis.Genesis), payee, period); err == nil || !strings.Contains(err.Error(), "do not lead") {
+		if _, err := d.Statement(t.Context(), chain, tallying, payee, period); err == nil || !strings.Contains(err.Error(), "do not lead") {
 			t.Errorf("a missing movement gives %v", err)
 		}
 	})

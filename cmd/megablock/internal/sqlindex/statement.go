@@ -23,6 +23,7 @@ type Period struct{ Since, Until time.Time }
 
 func (p Period) isBefore(t time.Time) bool { return !p.Until.IsZero() && !t.Before(p.Until) }
 func (p Period) isAfter(t time.Time) bool  { return t.Before(p.Since) }
+func (p Period) has(t time.Time) bool      { return !p.isAfter(t) && !p.isBefore(t) }
 
 // A Movement is a change of one of an account's balances in the ledger.
 type Movement struct {
@@ -59,7 +60,7 @@ type Statement struct {
 	account format.Address
 	period  Period
 	proven  map[string]uint64 // the balances of the last height
-	lines   int               // the movements within the period
+	lines   ledger.Tally      // of the movements within the period
 }
 
 // ErrStale means that the index's last height cannot be read from the nodes.
@@ -68,7 +69,7 @@ var ErrStale = errors.New("no balance can be proven at the index's last height")
 // ErrBehind means that the index has not reached a period.
 var ErrBehind = errors.New("the index has not reached that period")
 
-// Statement draws up an account's statement. It fails if the index's movements do not lead to the proven balances.
+// Statement draws up an account's statement. It fails if the index's movements do not lead to the proven balances and tally.
 // It has the ledger's own assets, those that the account has moved in the index, and any others that are given.
 func (d *Database) Statement(ctx context.Context, chain Chain, g *genesis.Genesis, account format.Address, period Period, others ...string) (*Statement, error) {
 	s := &Statement{account: account, period: period}
@@ -81,6 +82,10 @@ func (d *Database) Statement(ctx context.Context, chain Chain, g *genesis.Genesi
 	} else if err != nil {
 		return nil, fmt.Errorf("%w, which is %d: %w", ErrStale, s.Last, err)
 	}
+	recount, err := d.beginRecount(ctx, chain, s)
+	if err != nil {
+		return nil, err
+	}
 	sums := map[string]*sums{}
 	for _, asset := range append(ledger.Assets(g), others...) {
 		sumsOf(sums, asset)
@@ -90,8 +95,14 @@ func (d *Database) Statement(ctx context.Context, chain Chain, g *genesis.Genesi
 			return nil, err
 		}
 		sumsOf(sums, m.Asset).add(m, period)
+		if recount.add(m); period.has(m.Time) {
+			s.lines = tallied(s.lines, m)
+		}
 	}
-	return s, s.reconcile(ctx, chain, g, sums)
+	if err := s.reconcile(ctx, chain, g, sums); err != nil {
+		return nil, err
+	}
+	return s, d.endRecount(ctx, chain, g, s, recount)
 }
 
 // cover gives a statement the index's heights and times. It fails if those cannot give a balance at either end of the period.
@@ -161,7 +172,7 @@ func (s *Statement) reconcile(ctx context.Context, chain Chain, g *genesis.Genes
 			return fmt.Errorf("the index's movements of %s do not lead from %d to the proven balance of %d at height %d: "+
 				"its tables have been changed, or this network's ledger is not this program's", asset, first[asset], s.proven[asset], s.Last)
 		}
-		if s.lines += t.moved; t.moved > 0 || b.Closing.Sign() != 0 {
+		if t.moved > 0 || b.Closing.Sign() != 0 {
 			s.Balances = append(s.Balances, b)
 		}
 	}
@@ -256,7 +267,7 @@ type Line struct {
 // Lines yields the movements of a statement's period, in the order in which they happened.
 func (d *Database) Lines(ctx context.Context, s *Statement) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
-		balances, lines := map[string]*big.Int{}, 0
+		balances, lines := map[string]*big.Int{}, ledger.Tally{}
 		for _, b := range s.Balances {
 			balances[b.Asset] = b.Opening
 		}
@@ -265,10 +276,10 @@ func (d *Database) Lines(ctx context.Context, s *Statement) iter.Seq2[Line, erro
 				yield(Line{}, err)
 				return
 			}
-			if s.period.isAfter(m.Time) || s.period.isBefore(m.Time) {
+			if !s.period.has(m.Time) {
 				continue
 			}
-			lines++
+			lines = tallied(lines, m)
 			balances[m.Asset] = new(big.Int).Add(cmp.Or(balances[m.Asset], new(big.Int)), m.Amount)
 			if !yield(Line{m, balances[m.Asset]}, nil) {
 				return

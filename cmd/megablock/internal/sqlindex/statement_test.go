@@ -11,7 +11,6 @@ import (
 	"tidewater.example/megablock/apps/ledger"
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
@@ -50,13 +49,13 @@ func TestAStatementIsReconciledOnlyForAPeriodThatTheIndexHas(t *testing.T) {
 		{1, Period{Until: day(1)}, "after that period", ""},
 		{5, Period{Until: day(3)}, "after that period", ""},
 	} {
-		s, err := quietIndex(t, c.first).Statement(t.Context(), balanceChain{}, new(genesis.Genesis), payee, c.period)
+		s, err := quietIndex(t, c.first).Statement(t.Context(), balanceChain{}, tallying, payee, c.period)
 		if !strings.Contains(fmt.Sprint(err), c.refusal) || err == nil && !strings.Contains(fmt.Sprint(s.Unreconciled), c.doubt) {
 			t.Errorf("from height %d, %v gives %+v, %v", c.first, c.period, s, err)
 		}
 	}
 	for usd := range uint64(2) {
-		s := must.Get(quietIndex(t, 1).Statement(t.Context(), balanceChain{}, new(genesis.Genesis), payee, Period{}))
+		s := must.Get(quietIndex(t, 1).Statement(t.Context(), balanceChain{}, tallying, payee, Period{}))
 		if err := s.CheckRecent(t.Context(), balanceChain{usd: usd}, 20); (err == nil) != (usd == 0) {
 			t.Errorf("after a payment of %d that the index lacks: %v", usd, err)
 		}
@@ -81,7 +80,7 @@ func (bondChain) History(context.Context, client.HistoryQuery, client.ReadOption
 
 func TestAStatementNoticesAnAssetThatCameAfterItsIndex(t *testing.T) {
 	for seen, recent := range map[format.Height]bool{14: true, 15: false} {
-		s := must.Get(quietIndex(t, 1).Statement(t.Context(), bondChain{}, new(genesis.Genesis), payee, Period{}))
+		s := must.Get(quietIndex(t, 1).Statement(t.Context(), bondChain{}, tallying, payee, Period{}))
 		if err := s.CheckRecent(t.Context(), bondChain{}, seen); (err == nil) != recent {
 			t.Errorf("if the home has seen height %d: %v", seen, err)
 		}
@@ -90,30 +89,24 @@ func TestAStatementNoticesAnAssetThatCameAfterItsIndex(t *testing.T) {
 
 func TestAStatementOfALateIndexSaysThatItMayLackAnAsset(t *testing.T) {
 	d := quietIndex(t, 5)
-	if s := must.Get(d.Statement(t.Context(), bondChain{}, new(genesis.Genesis), payee, Period{})); s.Unreconciled == nil {
+	if s := must.Get(d.Statement(t.Context(), bondChain{}, tallying, payee, Period{})); s.Unreconciled == nil {
 		t.Errorf("it is reconciled with the balances %v", s.Balances)
 	}
-	if s := must.Get(d.Statement(t.Context(), bondChain{}, new(genesis.Genesis), payee, Period{}, "bonds-A")); fmt.Sprint(s.Balances) != "[{bonds-A 500 500}]" {
+	if s := must.Get(d.Statement(t.Context(), bondChain{}, tallying, payee, Period{}, "bonds-A")); fmt.Sprint(s.Balances) != "[{bonds-A 500 500}]" {
 		t.Errorf("if the asset is named, the balances are %v", s.Balances)
 	}
 }
 
-func TestAnIndexThatHasLostAllOfAnAssetsMovementsIsNotReconciled(t *testing.T) {
-	bug := knownbug.Expect(t, "a statement is reconciled without an asset of which the index has lost every movement")
-	s, err := quietIndex(t, 1).Statement(t.Context(), bondChain{}, new(genesis.Genesis), payee, Period{})
-	if err == nil && s.Unreconciled == nil {
-		bug.Errorf("its balances are %v", s.Balances)
-	}
-}
-
-// askedChain notes whether a balance has been asked for.
+// askedChain notes whether the balance of bonds-A has been asked for.
 type askedChain struct {
 	balanceChain
 	asked bool
 }
 
 func (c *askedChain) Query(ctx context.Context, q client.Query, o client.ReadOptions) (*client.Answer, error) {
-	c.asked = true
+	if key, _ := ledger.BalanceKey(payee, "bonds-A"); string(key) == string(q.Key) {
+		c.asked = true
+	}
 	return c.balanceChain.Query(ctx, q, o)
 }
 
@@ -122,7 +115,7 @@ func TestAStatementProvesItsBalancesBeforeItReadsTheMovements(t *testing.T) {
 	bug := knownbug.Expect(t, "a statement fails if its SQL outlasts the nodes' history.reads")
 	d, chain := quietIndex(t, 1), new(askedChain)
 	must.Get(d.db.Exec("DROP TABLE legs"))
-	if _, err := d.Statement(t.Context(), chain, new(genesis.Genesis), payee, Period{}); !strings.Contains(fmt.Sprint(err), "legs") {
+	if _, err := d.Statement(t.Context(), chain, tallying, payee, Period{}); !strings.Contains(fmt.Sprint(err), "legs") {
 		t.Fatalf("got %v", err)
 	}
 	if !chain.asked {
@@ -132,18 +125,11 @@ func TestAStatementProvesItsBalancesBeforeItReadsTheMovements(t *testing.T) {
 
 func TestADebitHasOnlyItsOwnAccountsReference(t *testing.T) {
 	inBoth(t, func(t *testing.T, place string) {
-		key := format.AddressOf(issuerKey)
-		pay := func(to format.Address) format.Leg {
-			return client.Leg("ledger", "transfer", to.Value(), format.Text("USD"), format.Uint(1))
-		}
-		draft := format.Draft{Expiry: 9, Legs: []format.Leg{pay(payee), pay(key)}, Sections: format.Sections{
-			Reference: 7, Actors: []uint8{0, 1}, Parties: []format.Party{format.OneKey(key).Party(), {Account: payee, Policy: format.OneKey(key)}},
-		}}
-		draft.Seals = []format.Seal{draft.Seal(0, key, issuerKey), draft.Seal(1, key, issuerKey)}
+		both := thereAndBack(9, "USD", 1)
 		d := create(t, place)
-		must.Do(d.write(t.Context(), batchOf(1, client.Settled{Tx: must.Get(draft.Sign(issuerKey))})))
+		must.Do(d.write(t.Context(), batchOf(1, both)))
 		var got string
-		for line, err := range d.Lines(t.Context(), must.Get(d.Statement(t.Context(), balanceChain{}, new(genesis.Genesis), payee, Period{}))) {
+		for line, err := range d.Lines(t.Context(), must.Get(d.Statement(t.Context(), balanceChain{tally: tallyOf(both)}, tallying, payee, Period{}))) {
 			got += fmt.Sprintf("%v %q %v; ", line.Amount, line.Reference, err)
 		}
 		if want := `1 "7" <nil>; -1 "" <nil>; `; got != want {
@@ -155,7 +141,7 @@ func TestADebitHasOnlyItsOwnAccountsReference(t *testing.T) {
 func TestAStatementFailsIfItsLinesAreNotThoseThatItReconciled(t *testing.T) {
 	d := create(t, filepath.Join(t.TempDir(), "index.db"))
 	must.Do(d.write(t.Context(), batchOf(1, settled("", issue(1)))))
-	s := must.Get(d.Statement(t.Context(), balanceChain{usd: 1}, new(genesis.Genesis), payee, Period{}))
+	s := must.Get(d.Statement(t.Context(), balanceChain{usd: 1, tally: tallyOf(settled("", issue(1)))}, tallying, payee, Period{}))
 	must.Get(d.db.Exec("DELETE FROM movements"))
 	for _, err := range d.Lines(t.Context(), s) {
 		if err != nil {

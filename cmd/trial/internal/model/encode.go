@@ -6,11 +6,14 @@ import (
 	"tidewater.example/megablock/format"
 )
 
+// An added is a number that later rules have put at the end of a record, which leaves it out while it is zero.
+type added uint64
+
 // fields lists the fields of a key or a record in order, with structs and
 // arrays of numbers opened up.
 func fields(v reflect.Value, list []any) []any {
 	switch field := v.Addr().Interface().(type) {
-	case *uint64, *string, *blob, *format.Address, *format.Hash:
+	case *uint64, *added, *string, *blob, *format.Address, *format.Hash:
 		return append(list, field)
 	}
 	if v.Kind() == reflect.Array {
@@ -30,6 +33,10 @@ func encode[T any](record T) (values format.Values) {
 		switch field := field.(type) {
 		case *uint64:
 			values = append(values, format.Uint(*field))
+		case *added:
+			if *field != 0 {
+				values = append(values, format.Uint(uint64(*field)))
+			}
 		case *string:
 			values = append(values, format.Text(*field))
 		case *blob:
@@ -46,13 +53,15 @@ func encode[T any](record T) (values format.Values) {
 // decode fills in record, and reports whether the values are its encoding.
 func decode[T any](values format.Values, record *T) bool {
 	list := fields(reflect.ValueOf(record).Elem(), nil)
-	if len(list) != len(values) {
+	if len(list) < len(values) {
 		return false
 	}
-	for i, field := range list {
+	for i, field := range list[:len(values)] {
 		switch field := field.(type) {
 		case *uint64:
 			*field = values[i].Uint
+		case *added:
+			*field = added(values[i].Uint)
 		case *string:
 			*field = values[i].Data
 		case *blob:

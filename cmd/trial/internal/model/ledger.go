@@ -1,6 +1,24 @@
 package model
 
-import "tidewater.example/megablock/format"
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"tidewater.example/megablock/format"
+)
+
+type ledgerAccount struct {
+	Balances         Amounts
+	Postings, Digest added
+}
+
+// tally notes a posting. Its side is 1 for a debit.
+func (a *ledgerAccount) tally(asset int, amount uint64, side byte, counterparty format.Address) {
+	entry := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(a.Digest)), amount)
+	sum := sha256.Sum256(append(append(append(entry, side), counterparty[:]...), Assets[asset]...))
+	sum[0] |= 0x80
+	a.Postings, a.Digest = a.Postings+1, added(binary.BigEndian.Uint64(sum[:]))
+}
 
 // currency is the ledger's "known asset". The ledger also knows those that other applications issue. None of
 // the twelve issues one, so nobody holds any, and each method ends in a rejection with the given code.
@@ -12,7 +30,7 @@ func (l *leg) currency(i int, code string) int {
 
 func foundLedger(app *application) {
 	app.issuer = true
-	accounts := newAccounts(app, each(app.model.funding()), func(balances Amounts) Amounts { return balances })
+	accounts := newAccounts(app, ledgerAccount{Balances: each(app.model.funding())}, func(a ledgerAccount) Amounts { return a.Balances })
 	first := app.books
 	for _, other := range app.model.apps[1:] {
 		first = first.Plus(other.holdings)
@@ -20,43 +38,52 @@ func foundLedger(app *application) {
 	supply := newCell(app, "supply", first, Amounts{}.Minus)
 	issuer := newCell(app, "issuer", app.model.operator, nil)
 
-	credit := func(to format.Address, asset int, amount uint64) {
-		balances := accounts.get(to)
-		raise(&balances[asset], amount)
-		accounts.set(to, balances)
+	var nobody format.Address
+	tallies := func() bool { return app.rules >= 3 || app.model.format >= 4 }
+	credit := func(from, to format.Address, asset int, amount uint64) {
+		a := accounts.get(to)
+		if raise(&a.Balances[asset], amount); from == to {
+			from = nobody
+		}
+		if tallies() {
+			a.tally(asset, amount, 0, from)
+		}
+		accounts.set(to, a)
 	}
-	charge := func(from format.Address, asset int, amount uint64) {
-		balances := accounts.get(from)
-		debit(&balances[asset], amount)
-		accounts.set(from, balances)
+	charge := func(from, to format.Address, asset int, amount uint64) {
+		a := accounts.get(from)
+		if debit(&a.Balances[asset], amount); tallies() {
+			a.tally(asset, amount, 1, to)
+		}
+		accounts.set(from, a)
 	}
 
 	app.on("transfer @to asset amount", func(l *leg) {
 		require(l.address(0) != l.sender, "invalid")
 		amount := l.positive(2)
 		to, asset := l.address(0), l.currency(1, "funds")
-		charge(l.sender, asset, amount)
-		credit(to, asset, amount)
+		charge(l.sender, to, asset, amount)
+		credit(l.sender, to, asset, amount)
 	})
 	app.on("withdraw asset amount", func(l *leg) {
 		amount, asset := l.positive(1), l.currency(0, "funds")
-		charge(l.sender, asset, amount)
+		charge(l.sender, nobody, asset, amount)
 		l.give(asset, amount)
 	})
 	app.on("deposit @to asset portion", func(l *leg) {
 		asset := l.currency(1, "purse")
-		credit(l.address(0), asset, l.portion(2, asset))
+		credit(l.sender, l.address(0), asset, l.portion(2, asset))
 	})
 	app.on("issue @to asset amount", func(l *leg) {
 		amount, asset, total := l.positive(2), l.currency(1, "denied"), supply.load()
 		require(l.sender == issuer.load(), "denied")
 		raise(&total[asset], amount)
 		supply.store(total)
-		credit(l.address(0), asset, amount)
+		credit(l.sender, l.address(0), asset, amount)
 	})
 	app.on("burn asset amount", func(l *leg) {
 		amount, asset, total := l.positive(1), l.currency(0, "denied"), supply.load()
-		charge(l.sender, asset, amount)
+		charge(l.sender, nobody, asset, amount)
 		lower(&total[asset], amount)
 		supply.store(total)
 	})

@@ -52,6 +52,7 @@ func (k Key) String() string {
 type Model struct {
 	funded   *accountSet
 	operator format.Address
+	format   uint64 // of the genesis
 	apps     []*application
 
 	height format.Height // the last that was committed
@@ -81,7 +82,7 @@ func New(g *genesis.Genesis, accounts []format.Address) (*Model, error) {
 	if len(accounts) == 0 {
 		return nil, errors.New("model: no account to be the operator")
 	}
-	m := &Model{funded: newAccountSet(accounts), operator: accounts[0], wanted: math.MaxInt64}
+	m := &Model{funded: newAccountSet(accounts), operator: accounts[0], format: g.Format, wanted: math.MaxInt64}
 	twelve := []struct {
 		name  string
 		found func(*application)
