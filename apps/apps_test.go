@@ -20,6 +20,8 @@ import (
 var (
 	funded   = []string{"alice", "bob", "carol"}
 	everyone = append(slices.Clone(funded), "dave", "erin")
+	// numbered are the applications whose objects have serial numbers.
+	numbered = []string{"escrow", "auction", "invoices"}
 )
 
 func start(t testing.TB) *appkittest.Network { return startWith(t, apps.All()) }
@@ -41,6 +43,14 @@ func TestScripts(t *testing.T) {
 			audit(t, network)
 		})
 	}
+}
+
+// scriptOf returns an application's script for its newest rules.
+func scriptOf(t testing.TB, app appkit.App) string {
+	if slices.Contains(numbered, app.Name) && app.Rules < 4 {
+		return script(t, app.Name+"-before-serials")
+	}
+	return script(t, app.Name)
 }
 
 func script(t testing.TB, name string) string {
@@ -102,7 +112,7 @@ func books(network *appkittest.Network, app string) map[string]uint64 {
 		case noun == "grant":
 			sum["USD"] += object[4].Uint - object[6].Uint
 		default:
-			sum["USD"] += object[len(object)-1].Uint
+			sum["USD"] += object[map[string]int{"deal": 5, "lot": 5, "invoice": 4, "card": 2}[noun]].Uint
 		}
 	}
 	return sum

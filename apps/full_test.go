@@ -72,7 +72,7 @@ func TestMoneyStillMovesAmongExistingRecordsWhenTheStateIsFull(t *testing.T) {
 	much := format.Uint(1 << 35)
 	for _, legs := range [][]format.Leg{
 		{leg("ledger", "transfer", stranger(0), usd, much)},
-		{leg("ledger", "withdraw", usd, much), leg("auction", "bid", network.Address("dave").Value(), one, much)},
+		{leg("ledger", "withdraw", usd, much), leg("auction", "bid", network.Address("dave").Value(), one, much, format.Uint(2))},
 	} {
 		if outcome, _ := network.Run("bob", legs...); outcome.Status != format.Applied {
 			t.Errorf("a payment to %s is %s", legs[len(legs)-1].App, outcome)
@@ -148,17 +148,17 @@ func TestAStrangerCannotKeepANewcomerFromItsMoney(t *testing.T) {
 // Erin owns nothing, and opens accounts with the tips of a till.
 func collectBesideAStranger(t *testing.T, network *appkittest.Network, full func(string, ...any)) {
 	network.Play(t, `
-		bob: escrow open 7 @dave @carol 60 0; ledger withdraw USD 500; escrow fund @bob 7 @dave @carol all
-		bob: escrow release @bob 7`)
+		bob: escrow open 7 @dave @carol 60 0; ledger withdraw USD 500; escrow fund @bob 7 @dave @carol all 1
+		bob: escrow release @bob 7 1`)
 	for i := range 5000 {
 		if network.Send("erin", "loyalty visit 0 1", fmt.Sprintf("ledger deposit @key%d USD all", i)).Status != format.Applied {
 			break
 		}
 	}
-	switch outcome := network.Send("dave", "escrow collect @bob 7", "ledger deposit @dave USD all"); {
+	switch outcome := network.Send("dave", "escrow collect @bob 7 1", "ledger deposit @dave USD all"); {
 	case outcome.Code == appkit.CodeFull:
 		full("the payee is told: %v", outcome)
-		network.Play(t, "dave: escrow collect @bob 7; exchange deposit @dave USD 500") // Nothing is lost.
+		network.Play(t, "dave: escrow collect @bob 7 1; exchange deposit @dave USD 500") // Nothing is lost.
 	case outcome.Status != format.Applied:
 		t.Error(outcome)
 	}

@@ -15,15 +15,15 @@ func TestAPaymentForASettledInvoiceReachesNoNewOne(t *testing.T) {
 	network := start(t)
 	network.Play(t, `
 		dave: invoices issue 7 @bob 500 60 0
-		alice: ledger withdraw USD 500; invoices pay @dave 7 all
-		dave: invoices collect @dave 7; ledger deposit @dave USD all
+		alice: ledger withdraw USD 500; invoices pay @dave 7 all 1
+		dave: invoices collect @dave 7 1; ledger deposit @dave USD all
 		wait 1000h`)
 	leg := func(app, method string, args ...format.Value) format.Leg {
 		return format.Leg{App: app, Call: format.EncodeCall(method, args...)}
 	}
 	reference, amount := format.Uint(7), format.Uint(500)
 	network.Run("dave", leg("invoices", "issue", reference, network.Address("erin").Value(), amount, format.Uint(60), format.Uint(0)))
-	outcome, _ := network.Run("bob", leg("ledger", "withdraw", format.Text("USD"), amount), leg("invoices", "pay", network.Address("dave").Value(), reference, amount))
+	outcome, _ := network.Run("bob", leg("ledger", "withdraw", format.Text("USD"), amount), leg("invoices", "pay", network.Address("dave").Value(), reference, amount, format.Uint(1)))
 	if outcome.Status == format.Applied {
 		t.Errorf("Bob has paid Erin's invoice")
 	}
@@ -31,7 +31,7 @@ func TestAPaymentForASettledInvoiceReachesNoNewOne(t *testing.T) {
 
 func TestTheReferenceOfALapsedObjectStaysTaken(t *testing.T) {
 	t.Parallel()
-	network := start(t)
+	network := startWith(t, underRules3())
 	for app, create := range map[string]string{"auction": "list %d 60 0", "invoices": "issue %d @bob 1 60 0", "escrow": "open %d @bob @carol 60 0"} {
 		each := func(want string) {
 			for i := uint64(1); i <= 40; i++ {
@@ -76,8 +76,8 @@ func TestAVeryLatePaymentForALapsedInvoiceReachesNoNewOne(t *testing.T) {
 		wait 60s
 		dave: invoices tidy
 		wait 1000h
-		dave: invoices issue 7 @erin 500 60 0 => taken
-		bob: ledger withdraw USD 500; invoices pay @dave 7 all => not_found at 1`)
+		dave: invoices issue 7 @erin 500 60 0
+		bob: ledger withdraw USD 500; invoices pay @dave 7 all 1 => changed at 1`)
 }
 
 // churn lets invoices lapse, one a height and a second, under references from the first on.
@@ -98,6 +98,7 @@ func startSmall(t *testing.T) *appkittest.Network {
 
 func TestAReferenceThatIsGoneTakesAtMostTwelveBytes(t *testing.T) {
 	network := startSmall(t)
+	network.SetRules("invoices", 3)
 	network.Play(t, `
 		dave: invoices issue 7 @bob 500 100000 0
 		dave: invoices waive @dave 7 500`)
@@ -121,6 +122,7 @@ func TestAReferenceThatIsGoneTakesAtMostTwelveBytes(t *testing.T) {
 func TestAReferenceOutlivesTheTransactionsThatAHaltKeptWaiting(t *testing.T) {
 	t.Parallel()
 	network := startCramped(t)
+	network.SetRules("invoices", 3)
 	churn(t, network, 0, 1500)
 	network.Wait(1000 * time.Hour)
 	churn(t, network, 1500, 1500)
@@ -134,7 +136,7 @@ func TestAPaymentThatOutlivesItsInvoiceReachesNoNewOneAfterAnyNumberOfOthers(t *
 	network.Play(t, "dave: invoices issue 7 @bob 500 60 0")
 	churn(t, network, 0, 20_000)
 	network.Send("dave", "invoices issue 7 @erin 500 60 0")
-	if network.Send("bob", "ledger withdraw USD 500", "invoices pay @dave 7 all").Status == format.Applied {
+	if network.Send("bob", "ledger withdraw USD 500", "invoices pay @dave 7 all 1").Status == format.Applied {
 		t.Errorf("Bob has paid Erin's invoice")
 	}
 }

@@ -14,19 +14,19 @@ func TestAPaymentCannotReachAStrangersObject(t *testing.T) {
 	network := start(t)
 	network.Play(t, `
 		erin: escrow open 7 @erin @erin 60 0
-		bob: escrow open 7 @dave @carol 60 0; ledger withdraw USD 500; escrow fund @bob 7 @dave @carol all
-		read escrow deal @bob 7 => 0 @bob @dave @carol 0 500
-		erin: escrow release @bob 7 => denied
+		bob: escrow open 7 @dave @carol 60 0; ledger withdraw USD 500; escrow fund @bob 7 @dave @carol all 2
+		read escrow deal @bob 7 => 0 @bob @dave @carol 0 500 2
+		erin: escrow release @bob 7 2 => denied
 
 		erin: invoices issue 7 @bob 500 60 0
 		dave: invoices issue 7 @bob 500 60 0
-		bob: ledger withdraw USD 500; invoices pay @dave 7 all
-		read invoices invoice @dave 7 => 0 @dave @bob 0 500
+		bob: ledger withdraw USD 500; invoices pay @dave 7 all 2
+		read invoices invoice @dave 7 => 0 @dave @bob 0 500 2
 
 		erin: auction list 7 60 0
 		dave: auction list 7 60 0
-		bob: ledger withdraw USD 500; auction bid @dave 7 all
-		read auction lot @dave 7 => 0 @dave 1893456060 @bob 500 500
+		bob: ledger withdraw USD 500; auction bid @dave 7 all 2
+		read auction lot @dave 7 => 0 @dave 1893456060 @bob 500 500 2
 
 		erin: loyalty visit 0 1; vesting grant 7 @erin 1 all
 		bob: ledger withdraw USD 500; vesting grant 7 @dave 1 100; vesting fund @bob 7 all
@@ -35,7 +35,7 @@ func TestAPaymentCannotReachAStrangersObject(t *testing.T) {
 }
 
 func TestADealCannotBeSwappedUnderWhoeverFundsIt(t *testing.T) {
-	// From rules 2 on, no second deal can have the reference at all.
+	// Later rules tell the second deal from the first in other ways.
 	startWith(t, underRules1()).Play(t, `
 		erin: escrow open 7 @dave @carol 60 0
 		wait 60s
@@ -51,13 +51,13 @@ func TestADealCannotBeSwappedUnderWhoeverFundsIt(t *testing.T) {
 func TestAVerdictCannotReachALaterDeal(t *testing.T) {
 	network := start(t)
 	network.Play(t, `
-		erin: escrow open 7 @erin @carol 60 1; escrow fund @erin 7 @erin @carol all
-		erin: escrow release @erin 7; escrow collect @erin 7; escrow sponsor all
+		erin: escrow open 7 @erin @carol 60 1; escrow fund @erin 7 @erin @carol all 1
+		erin: escrow release @erin 7 1; escrow collect @erin 7 1; escrow sponsor all
 		wait 60s
 		erin: escrow open 7 @dave @carol 60 0 => taken
-		bob: ledger withdraw USD 500; escrow fund @erin 7 @dave @carol all => changed at 1
-		carol: escrow refund @erin 7 => closed
-		erin: escrow collect @erin 7; ledger deposit @erin USD all => funds at 0`)
+		bob: ledger withdraw USD 500; escrow fund @erin 7 @dave @carol all 1 => changed at 1
+		carol: escrow refund @erin 7 1 => closed
+		erin: escrow collect @erin 7 1; ledger deposit @erin USD all => funds at 0`)
 	audit(t, network)
 }
 
@@ -66,31 +66,31 @@ func TestStrangersEraseNothing(t *testing.T) {
 	network := start(t)
 	network.Play(t, `
 		dave: invoices issue 1 @bob 10000 60 0
-		bob: ledger withdraw USD 2000; invoices pay @dave 1 all
-		dave: invoices collect @dave 1; ledger deposit @dave USD all
+		bob: ledger withdraw USD 2000; invoices pay @dave 1 all 1
+		dave: invoices collect @dave 1 1; ledger deposit @dave USD all
 		dave: invoices issue 2 @bob 10000 86400 0
 		dave: invoices issue 3 @bob 10000 60 0
 
 		dave: auction list 1 60 0
-		bob: ledger withdraw USD 70; auction bid @dave 1 all
+		bob: ledger withdraw USD 70; auction bid @dave 1 all 1
 		dave: auction list 2 86400 0
 
 		dave: escrow open 1 @bob @carol 60 0
-		bob: ledger withdraw USD 5; escrow fund @dave 1 @bob @carol all
+		bob: ledger withdraw USD 5; escrow fund @dave 1 @bob @carol all 1
 		dave: escrow open 2 @bob @carol 86400 0
 
 		wait 60s
-		dave: auction collect @dave 1; ledger deposit @dave USD all`)
+		dave: auction collect @dave 1 1; ledger deposit @dave USD all`)
 	for i := range 5000 {
 		network.Play(t, fmt.Sprintf("erin: invoices issue %d @erin 1 1 0; auction list %[1]d 1 0; escrow open %[1]d @erin @erin 1 0\nwait 1s", i))
 	}
 	network.Play(t, `
-		read invoices invoice @dave 1 => 0 @dave @bob 8000 0
-		read invoices invoice @dave 2 => 1893542400 @dave @bob 10000 0
-		read auction lot @dave 1 => 0 @dave 1893456060 @bob 70 0
-		read auction lot @dave 2 => 1893542400 @dave 1893542400 @dave 0 0
-		read escrow deal @dave 1 => 0 @dave @bob @carol 0 5
-		read escrow deal @dave 2 => 1893542400 @dave @bob @carol 0 0
+		read invoices invoice @dave 1 => 0 @dave @bob 8000 0 1
+		read invoices invoice @dave 2 => 1893542400 @dave @bob 10000 0 2
+		read auction lot @dave 1 => 0 @dave 1893456060 @bob 70 0 1
+		read auction lot @dave 2 => 1893542400 @dave 1893542400 @dave 0 0 2
+		read escrow deal @dave 1 => 0 @dave @bob @carol 0 5 1
+		read escrow deal @dave 2 => 1893542400 @dave @bob @carol 0 0 2
 		# What had lapsed is gone.
 		read invoices invoice @dave 3 => absent
 		read invoices invoice @erin 4900 => absent`)

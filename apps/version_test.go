@@ -39,6 +39,22 @@ func TestRules2KeepTheResultsOfVersion3(t *testing.T) {
 	checkResults(t, underRules2())
 }
 
+func TestRules3KeepTheResultsOfVersion4(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	checkResults(t, underRules3())
+}
+
+func underRules3() []appkit.App {
+	all := apps.All()
+	for i := range all {
+		if all[i].Rules > 3 {
+			all[i].Version, all[i].Rules = "4", 3
+		}
+	}
+	return all
+}
+
 func underRules2() []appkit.App {
 	all := apps.All()
 	for i := range all {
@@ -65,7 +81,7 @@ func checkResults(t *testing.T, all []appkit.App) {
 		digest, outputs := sha256.New(), sha256.New()
 		outputs.Write(must.Get(app.Describe().Encode()))
 		fmt.Fprintln(digest, limit, appkit.RecordOverhead, appkit.MeterLimit)
-		transcribe(t, startWith(t, all), digest, outputs, app.Name)
+		transcribe(t, startWith(t, all), digest, outputs, app)
 		line := fmt.Sprintf("%s %s %.8x %.8x %s", app.Name, app.Version, digest.Sum(nil), outputs.Sum(nil), strings.Join(methods(t, app.Name), " "))
 		if !slices.Contains(recorded, line) {
 			t.Errorf("testdata/versions.txt lacks this line, and says what to do:\n%s", line)
@@ -75,13 +91,13 @@ func checkResults(t *testing.T, all []appkit.App) {
 
 // transcribe writes every outcome and root of an application's script. Before each
 // transaction it tries text beyond ASCII in place of each word in turn.
-func transcribe(t *testing.T, network *appkittest.Network, w, outputs io.Writer, app string) {
+func transcribe(t *testing.T, network *appkittest.Network, w, outputs io.Writer, app appkit.App) {
 	send := func(sender, legs string) {
 		outcome := network.Send(sender, strings.Split(legs, ";")...)
-		fmt.Fprintf(w, "%d %d %s %x %s\n", outcome.Status, outcome.Leg, outcome.Code, outcome.Reason, network.Root(app))
+		fmt.Fprintf(w, "%d %d %s %x %s\n", outcome.Status, outcome.Leg, outcome.Code, outcome.Reason, network.Root(app.Name))
 		fmt.Fprintf(outputs, "%x\n", network.Outputs().Append(nil))
 	}
-	for line := range strings.Lines(script(t, app)) {
+	for line := range strings.Lines(scriptOf(t, app)) {
 		command, _, _ := strings.Cut(line, " => ")
 		if sender, legs, ok := strings.Cut(command, ": "); ok && slices.Contains(everyone, sender) {
 			words := strings.Fields(legs)

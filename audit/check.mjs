@@ -238,7 +238,7 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
       else if (kind === "account") four((i) => v[i]);
       else if (kind === "markets") four((i) => v[2 + 5 * i]);
       else if (kind === "pool") { left[v[0]] -= v[3]; left[v[1]] -= v[4]; }
-      else left.USD -= kind === "grant" ? v[4] - v[6] : v.at(-1);
+      else left.USD -= kind === "grant" ? v[4] - v[6] : v.at({ deal: 5, lot: 5, invoice: 4 }[kind] ?? -1);
     }
     expect(ASSETS.every((a) => !left[a]), "conservation", `sweep ${sweep}: the supply less all holdings is ${Object.entries(left).join(" ")}`);
     count("conservation_sweeps");

@@ -1,7 +1,7 @@
 // The clients. Every request and its reply goes into the record; nothing is judged here.
 import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { ASSETS, CREATED, OBJECT, RULES } from "./model.mjs";
+import { ASSETS, CREATED, FIELDS, OBJECT, RULES } from "./model.mjs";
 import * as W from "./wire.mjs";
 
 const below = (n) => Math.floor(Math.random() * n), pick = (a) => a[below(a.length)], chance = (p) => Math.random() < p;
@@ -14,6 +14,7 @@ export const COUNTERS = [["loyalty", "card", 1], ["oracle", "feed", 0], ["voting
 export class Load {
   calls = []; height = 0; fetched = 0; sent = []; open = new Map(); busy = 0; sweeps = 0; streams = 0; commands = 0; answered = []; interned = new Map();
   paid = new Map(); // every object that a transaction may have paid into
+  serials = new Map(); // of the objects that have been read
   sessions = range(24).map((id) => ({ id, seen: 0 }));
   constructor({ genesis, nodes, seeds, client }) {
     Object.assign(this, { genesis, nodes, client, accounts: [...seeds.map(W.unhex), ...range(9).map(() => randomBytes(32))].map(W.account) });
@@ -30,6 +31,10 @@ export class Load {
     const { reply } = entry, height = Number(reply?.height ?? 0);
     for (const c of reply?.certificates ?? (reply?.certificate?.encoding ? [reply.certificate] : [])) c.encoding = this.interned.get(c.encoding) ?? (this.interned.set(c.encoding, c.encoding), c.encoding);
     for (const fate of reply?.fates ?? (reply?.fate ? [reply.fate] : [])) if (fate.receipt || (fate.state === "STATE_UNKNOWN" && Number(fate.height) >= W.expiryOf(fate.id))) this.open.delete(fate.id);
+    if (reply?.value && request.key && request.application in FIELDS) {
+      const [, ...id] = W.readCall(W.b64(request.key)), record = W.readCall(W.cat(W.call(["record"]), W.b64(reply.value))).slice(1);
+      this.serials.set(`${request.application} ${id}`, record[FIELDS[request.application]]);
+    }
     if (reply && request.call && !request.height && /names|vesting/.test(request.application)) this.answered.push(entry); // to ask again at that height, much later
     if (session) session.seen = Math.max(session.seen, height);
     this.height = Math.max(this.height, height);
@@ -72,6 +77,10 @@ export class Load {
     if (creates) args[0] = reference; else args.splice(0, 2, ...id);
     for (let i = kinds.indexOf("r") + 1, k = 0; kinds[i] === "@"; i++, k++) if (chance(0.95)) args[i] = others[k];
     if (kinds.includes("n") && chance(0.6)) args[kinds.indexOf("n")] = 1000; // so that invoices get settled
+    if (!creates && app in FIELDS) {
+      const serial = this.serials.get(`${app} ${id}`);
+      if (serial) args.push(serial); else this.read(undefined, app, [OBJECT[app], ...id]);
+    }
     const pay = creates && chance(0.25) && { escrow: ["fund", ...id, ...others], auction: ["bid", ...id], invoices: ["pay", ...id] }[app];
     if (pay || kinds.includes("p")) this.paid.set(`${app} ${id}`, [app, [OBJECT[app], ...id]]);
     return { from: creates ? parties[0] : pick([...parties, this.account()]), more: pay ? [[app, ...pay, "all"]] : [] };

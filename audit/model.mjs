@@ -85,7 +85,13 @@ function enqueue(id, again) { // pushes, then pops twice
   for (let k = 0; k < 2; k++) { const at = queue[0]++, old = get("queued", at); put(["queued", at], null); if (again(old)) push(old); }
 }
 const lapsed = (r) => r[0] > 0n && r[0] <= leg.now, after = (s) => (positive(s), fit(leg.now + s));
-const object = (...id) => { const r = find(OBJECT[leg.app], ...id); must(!lapsed(r), "not_found"); return r; };
+export const FIELDS = { escrow: 6, auction: 6, invoices: 5 }; // of a record, before its serial number
+function object(...id) {
+  const r = find(OBJECT[leg.app], ...id);
+  must(!lapsed(r), "not_found");
+  must((r[FIELDS[leg.app]] ?? 0n) === (leg.serial ?? 0n), "changed");
+  return r;
+}
 const payIn = (r, p) => { const n = usd(p); r[0] = 0n; return n; };
 function search(tree, creator, reference) { // among the IDs that are retired or gone, whose entries are 32 or 16 hexadecimal digits
   const mark = hex(H(unhex(creator.slice(1)), u64be(reference))).slice(0, 16), places = [], digits = tree === "gone" ? 16 : 32;
@@ -100,16 +106,33 @@ const retired = (...id) => ["retired", "gone"].some((tree) => search(tree, ...id
 function remove(...id) {
   const lapses = get(OBJECT[leg.app], ...id)[0];
   put([OBJECT[leg.app], ...id], null);
-  if (leg.rules < 2) return;
+  if (leg.rules < 2 || leg.rules >= 4) return;
   if (leg.rules >= 3) return void search("gone", ...id).end.store("");
   const { places, end } = search("retired", ...id);
   (places.find((p) => p.term <= leg.now) ?? end).store(hex(u64be(lapses ? leg.now + 1800n : 2n ** 64n - 1n)));
 }
+function enlist(ends, id, survives) { // the queue of pages, on a network that has never had the former one
+  const entry = ([creator, reference]) => creator.slice(1) + hex(u64be(reference)), back = [];
+  for (let k = 0; k < 2 && ends[0] < ends[1]; k++) {
+    const at = ends[0]++, digits = get("lapsing_page", at / 16n)[0].slice(2 + 80 * Number(at % 16n)), old = ["@" + digits.slice(0, 64), BigInt("0x" + digits.slice(64, 80))];
+    if (at % 16n === 15n) put(["lapsing_page", at / 16n], null);
+    if (survives(old)) back.push(old);
+  }
+  for (const one of [...back, id]) { const page = ends[1]++ / 16n; put(["lapsing_page", page], [(get("lapsing_page", page)?.[0] ?? "0x") + entry(one)]); }
+}
 function create(reference, record) {
   const kind = OBJECT[leg.app], old = get(kind, leg.sender, reference);
+  const survives = (id) => { const r = get(kind, ...id); return r && lapsed(r) ? remove(...id) : r?.[0]; };
+  if (leg.rules >= 4 && record[0]) {
+    must(!old || lapsed(old), "taken");
+    const ends = get("lapsing") ?? put(["lapsing"], fill(3));
+    if (!old) enlist(ends, [leg.sender, reference], survives);
+    returns(++ends[2]);
+    return void put([kind, leg.sender, reference], [...record, ends[2]]);
+  }
   must(leg.rules < 2 ? !old || lapsed(old) : !old && !retired(leg.sender, reference), "taken");
   put([kind, leg.sender, reference], record);
-  if (!old && record[0]) enqueue([leg.sender, reference], (id) => { const r = get(kind, ...id); return r && lapsed(r) ? remove(...id) : r?.[0]; });
+  if (!old && record[0]) enqueue([leg.sender, reference], survives);
 }
 const live = (name) => { const r = get("name", name); return r && leg.now < r[1] ? r : null; };
 const liveName = (name) => (must(live(name), "not_found"), live(name));
@@ -247,6 +270,8 @@ function invoke([method, ...args]) {
   const kinds = [...name.split(" ")[1]], number = (v) => typeof v === "bigint";
   const fits = (v, k) => k === "p" ? number(v) || v === "all" : k === "@" ? v[0] === "@" : k === "#" ? /^0x.{64}$/.test(v)
     : "aw".includes(k) ? !number(v) && !/^(@|0x)/.test(v) : number(v);
+  const numbered = leg.rules >= 4 && leg.app in FIELDS && name.includes(" @r") && args.length === kinds.length + 1 && number(args.at(-1));
+  leg.serial = numbered ? args.pop() : 0n;
   must(kinds.length === args.length && args.every((v, i) => fits(v, kinds[i])), "malformed");
   return RULES[leg.app][name](...args);
 }

@@ -103,6 +103,12 @@ func New(config Config) (*Network, error) {
 	return n, nil
 }
 
+// SetRules puts an application under other rules than its newest, as a charter does.
+func (n *Network) SetRules(app string, rules uint64) {
+	part, _ := n.genesis.Part(app)
+	n.apps[part].rules = rules
+}
+
 // Close frees the applications' stores.
 func (n *Network) Close() {
 	for _, app := range n.apps {

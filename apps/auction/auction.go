@@ -13,9 +13,9 @@ import (
 
 // App is the auction house.
 var App = appkit.App{
-	Name: "auction", Version: "4", Rules: 3, KitRules: 2, Genesis: till.Genesis(genesis),
+	Name: "auction", Version: "5", Rules: 4, KitRules: 2, Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
-		"list":    appkit.Method(list),
+		"list":    appkit.Returning(list),
 		"bid":     owned.Method(lots, bid),
 		"collect": owned.Returning(lots, collect),
 		"tidy":    appkit.Method(lots.Tidy),
@@ -48,15 +48,15 @@ func list(leg *appkit.Leg, a struct {
 	reference uint64
 	seconds   uint64
 	tip       uint64 `decimals:"6" unit:"USD"`
-}) error {
+}) (created owned.Created, err error) {
 	end, err := owned.After(leg, a.seconds)
 	if err != nil {
-		return err
+		return created, err
 	}
-	if err := lots.Create(leg, a.reference, end, lot{seller: leg.Sender, end: end, leader: leg.Sender}); err != nil {
-		return err
+	if created, err = lots.Create(leg, a.reference, end, lot{seller: leg.Sender, end: end, leader: leg.Sender}); err != nil {
+		return created, err
 	}
-	return till.Tip(leg, a.tip)
+	return created, till.Tip(leg, a.tip)
 }
 
 func bid(leg *appkit.Leg, o *owned.Object[lot], portion appkit.Portion) error {

@@ -13,9 +13,9 @@ import (
 
 // App is the escrow service.
 var App = appkit.App{
-	Name: "escrow", Version: "4", Rules: 3, KitRules: 2, Genesis: till.Genesis(genesis),
+	Name: "escrow", Version: "5", Rules: 4, KitRules: 2, Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
-		"open":    appkit.Method(open),
+		"open":    appkit.Returning(open),
 		"fund":    owned.Method(deals, fund),
 		"release": owned.Method(deals, release),
 		"refund":  owned.Method(deals, refund),
@@ -39,8 +39,7 @@ type deal struct {
 	held                  uint64 `decimals:"6" unit:"USD"`
 }
 
-// A deal that has been funded stays for good. If its ID came free, a verdict that
-// was still on its way could decide the next deal.
+// A deal that has been funded stays for good, to say how it was decided.
 var deals = owned.NewTable[deal]("deal")
 
 func genesis(g *appkit.Genesis, operator appkit.Address) {
@@ -52,15 +51,15 @@ func open(leg *appkit.Leg, a struct {
 	payee, arbiter appkit.Address
 	seconds        uint64
 	tip            uint64 `decimals:"6" unit:"USD"`
-}) error {
+}) (created owned.Created, err error) {
 	lapses, err := owned.After(leg, a.seconds)
 	if err != nil {
-		return err
+		return created, err
 	}
-	if err := deals.Create(leg, a.reference, lapses, deal{payer: leg.Sender, payee: a.payee, arbiter: a.arbiter}); err != nil {
-		return err
+	if created, err = deals.Create(leg, a.reference, lapses, deal{payer: leg.Sender, payee: a.payee, arbiter: a.arbiter}); err != nil {
+		return created, err
 	}
-	return till.Tip(leg, a.tip)
+	return created, till.Tip(leg, a.tip)
 }
 
 var errDecided = appkit.Reject(rule.Closed, "the deal is decided")

@@ -11,9 +11,9 @@ import (
 
 // App is the invoicing service.
 var App = appkit.App{
-	Name: "invoices", Version: "4", Rules: 3, KitRules: 2, Genesis: till.Genesis(genesis),
+	Name: "invoices", Version: "5", Rules: 4, KitRules: 2, Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
-		"issue":   appkit.Method(issue),
+		"issue":   appkit.Returning(issue),
 		"pay":     owned.Returning(invoices, pay),
 		"waive":   owned.Method(invoices, waive),
 		"collect": owned.Returning(invoices, collect),
@@ -41,18 +41,18 @@ func issue(leg *appkit.Leg, a struct {
 	amount    uint64 `decimals:"6" unit:"USD"`
 	seconds   uint64
 	tip       uint64 `decimals:"6" unit:"USD"`
-}) error {
+}) (created owned.Created, err error) {
 	if err := rule.Positive("the amount", a.amount); err != nil {
-		return err
+		return created, err
 	}
 	lapses, err := owned.After(leg, a.seconds)
 	if err != nil {
-		return err
+		return created, err
 	}
-	if err := invoices.Create(leg, a.reference, lapses, invoice{seller: leg.Sender, buyer: a.buyer, due: a.amount}); err != nil {
-		return err
+	if created, err = invoices.Create(leg, a.reference, lapses, invoice{seller: leg.Sender, buyer: a.buyer, due: a.amount}); err != nil {
+		return created, err
 	}
-	return till.Tip(leg, a.tip)
+	return created, till.Tip(leg, a.tip)
 }
 
 type remainder struct {

@@ -55,7 +55,8 @@ func create(leg *appkit.Leg, a struct {
 	if err != nil {
 		return err
 	}
-	return grants.Create(leg, a.reference, owned.Never, grant{beneficiary: a.beneficiary, start: leg.Now, seconds: a.seconds, total: amount})
+	_, err = grants.Create(leg, a.reference, owned.Never, grant{beneficiary: a.beneficiary, start: leg.Now, seconds: a.seconds, total: amount})
+	return err
 }
 
 func fund(leg *appkit.Leg, o *owned.Object[grant], portion appkit.Portion) error {

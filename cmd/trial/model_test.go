@@ -35,7 +35,10 @@ func TestTheModelAgreesWithTheApplications(t *testing.T) {
 	for seed := range uint64(seeds) {
 		d := newDuel(t, seed, methods, applied)
 		d.open(t)
-		for range transactions {
+		for i := range transactions {
+			if phase := transactions / 4; seed == 0 && i%phase == 0 { // Later rules meet what earlier ones have left.
+				d.setRules(min(uint64(2+i/phase), model.NewestRules))
+			}
 			if d.IntN(10) == 0 {
 				d.wait(pick(d, time.Second, time.Minute, time.Hour))
 			}
@@ -109,12 +112,12 @@ func newDuel(t *testing.T, seed uint64, methods [][]string, applied map[string]b
 func (d *duel) open(t *testing.T) {
 	leg, n, usd, all := modeltest.Leg, format.Uint, format.Text("USD"), format.Text("all")
 	bob := d.real.Address("bob").Value()
-	d.run(t, "bob", leg("auction", "list", n(1), n(60), n(0)), leg("ledger", "withdraw", usd, n(5)), leg("auction", "bid", bob, n(1), all))
+	d.run(t, "bob", leg("auction", "list", n(1), n(60), n(0)), leg("ledger", "withdraw", usd, n(5)), leg("auction", "bid", bob, n(1), all, n(1)))
 	for reference := range uint64(200) {
 		d.run(t, "bob", leg("auction", "list", n(2+reference), n(60), n(0)))
 		d.wait(time.Second)
 	}
-	d.run(t, "bob", leg("auction", "collect", bob, n(1)), leg("auction", "sponsor", all))
+	d.run(t, "bob", leg("auction", "collect", bob, n(1), n(1)), leg("auction", "sponsor", all))
 	d.payOutDeals(t)
 	d.run(t, "bob", leg("ledger", "withdraw", usd, n(500)), leg("exchange", "swap", n(0), usd, all, n(0)), leg("exchange", "sell", n(1), format.Text("EUR"), all, n(0)))
 	for range 101 {
@@ -127,18 +130,26 @@ func (d *duel) payOutDeals(t *testing.T) {
 	leg, n, eur, all := modeltest.Leg, format.Uint, format.Text("EUR"), format.Text("all")
 	payer, payee, arbiter := d.real.Address("bob").Value(), d.real.Address("alice").Value(), d.real.Address("carol").Value()
 	for i, end := range []string{"release", "refund"} {
-		reference := n(uint64(1 + i))
+		reference := n(uint64(1 + i)) // and its serial number
 		collect := func() {
 			for _, who := range []string{"carol", "bob", "alice", "bob"} {
-				d.run(t, who, leg("escrow", "collect", payer, reference), leg("escrow", "sponsor", all))
-				d.run(t, who, leg("escrow", "claim", payer, reference, eur), leg("ledger", "deposit", payee, eur, all))
+				d.run(t, who, leg("escrow", "collect", payer, reference, reference), leg("escrow", "sponsor", all))
+				d.run(t, who, leg("escrow", "claim", payer, reference, eur, reference), leg("ledger", "deposit", payee, eur, all))
 			}
 		}
-		d.run(t, "bob", leg("escrow", "open", reference, payee, arbiter, n(60), n(5)), leg("escrow", "fund", payer, reference, payee, arbiter, all))
-		d.run(t, "bob", leg("ledger", "withdraw", eur, n(7)), leg("escrow", "pledge", payer, reference, payee, arbiter, eur, all))
+		d.run(t, "bob", leg("escrow", "open", reference, payee, arbiter, n(60), n(5)), leg("escrow", "fund", payer, reference, payee, arbiter, all, reference))
+		d.run(t, "bob", leg("ledger", "withdraw", eur, n(7)), leg("escrow", "pledge", payer, reference, payee, arbiter, eur, all, reference))
 		collect()
-		d.run(t, "carol", leg("escrow", end, payer, reference))
+		d.run(t, "carol", leg("escrow", end, payer, reference, reference))
 		collect()
+	}
+}
+
+// setRules gives some rules to each application that has them.
+func (d *duel) setRules(rules uint64) {
+	for _, app := range apps.All() {
+		d.real.SetRules(app.Name, min(rules, app.Rules))
+		d.model.SetRules(app.Name, min(rules, app.Rules))
 	}
 }
 
@@ -179,6 +190,10 @@ func (d *duel) transaction() []format.Leg {
 func (d *duel) leg(words []string) format.Leg {
 	var args []format.Value
 	for _, word := range words[2:] {
+		if word == "serial" {
+			args = d.withSerial(words[0], args)
+			continue
+		}
 		if d.IntN(200) == 0 {
 			word = pick(d, "@to", "#digest", "name", "amount")
 		}
@@ -189,6 +204,19 @@ func (d *duel) leg(words []string) format.Leg {
 		call = pick(d, call[:len(call)-1], format.Uint(1).Append(call), format.EncodeCall("frobnicate", args...))
 	}
 	return format.Leg{App: words[0], Call: call}
+}
+
+// withSerial ends a call on an object, mostly with the right serial number.
+func (d *duel) withSerial(app string, args []format.Value) []format.Value {
+	table := map[string]string{"escrow": "deal", "auction": "lot", "invoices": "invoice"}[app]
+	record, _ := format.ParseValues(d.real.Get(app, format.EncodeCall(table, args[:2]...)))
+	switch numbered := len(record) > map[string]int{"escrow": 6, "auction": 6, "invoices": 5}[app]; {
+	case d.IntN(20) == 0:
+		return append(args, format.Uint(d.Uint64N(3)))
+	case numbered && d.IntN(20) > 0:
+		return append(args, record[len(record)-1])
+	}
+	return args
 }
 
 func (d *duel) value(word string) format.Value {

@@ -53,7 +53,7 @@ func TestATraderSeesWhatASwapBrought(t *testing.T) {
 		t.Errorf("receipt has the legs %q, and tx had %q", found.Legs, sent.Legs)
 	}
 
-	see("query ledger account @alice", "value 100012493594 99987500000 100000000000 100000000000", "USD 100012.493594 USD", "EUR 99987.50 EUR")
+	see("query ledger account @alice", "value 100012493594 99987500000 100000000000 100000000000 2 14228262733855697418", "USD 100012.493594 USD", "EUR 99987.50 EUR")
 	see("query --json ledger account @alice", `"fields":[{"name":"USD","value":"100012493594","text":"100012.493594 USD"}`)
 	see("query --call ledger balance @alice EUR", "amount 99987.50 EUR")
 	see(fmt.Sprint("query ledger account @", Payee), "there is no such key")

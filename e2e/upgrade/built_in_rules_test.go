@@ -58,7 +58,8 @@ func TestTheMotionThatTheStatusGivesMendsAnOldChainsApplications(t *testing.T) {
 	Start(v)
 	AwaitReady(v)
 	n.Pass(rulesAdvice(v))
-	if codes := send(issue) + send(waive) + send(Tip().Legs...) + "," + send(issue); codes != ",taken" || rulesAdvice(v) != "" {
+	// The waiver was written for an earlier invoice.
+	if codes := send(issue) + send(Tip().Legs...) + "," + send(waive); codes != ",changed" || rulesAdvice(v) != "" {
 		t.Errorf("under the new rules the codes are %q, and the status advises %q", codes, rulesAdvice(v))
 	}
 

@@ -37,13 +37,13 @@ func TestTheLedgerAndEscrowHoldABond(t *testing.T) {
 		bob: ledger burn bonds-XS2 1 => denied
 		query ledger balance @carol bonds-XS2 => 20
 
-		carol: escrow open 1 @dave @alice 60 0; ledger withdraw bonds-XS2 20; escrow pledge @carol 1 @dave @alice bonds-XS2 all
-		dave: escrow claim @carol 1 bonds-XS2; bonds deposit bonds-XS2 @dave => early at 0
-		carol: escrow release @carol 1
-		carol: escrow claim @carol 1 bonds-XS2; bonds deposit bonds-XS2 @carol => denied at 0
-		dave: escrow claim @carol 1 bonds-XS2; ledger transfer @bob USD 1 => funds at 1
-		dave: escrow claim @carol 1 bonds-XS2; bonds deposit bonds-XS2 @dave
-		dave: escrow claim @carol 1 bonds-XS2; bonds deposit bonds-XS2 @dave => funds at 0
+		carol: escrow open 1 @dave @alice 60 0; ledger withdraw bonds-XS2 20; escrow pledge @carol 1 @dave @alice bonds-XS2 all 1
+		dave: escrow claim @carol 1 bonds-XS2 1; bonds deposit bonds-XS2 @dave => early at 0
+		carol: escrow release @carol 1 1
+		carol: escrow claim @carol 1 bonds-XS2 1; bonds deposit bonds-XS2 @carol => denied at 0
+		dave: escrow claim @carol 1 bonds-XS2 1; ledger transfer @bob USD 1 => funds at 1
+		dave: escrow claim @carol 1 bonds-XS2 1; bonds deposit bonds-XS2 @dave
+		dave: escrow claim @carol 1 bonds-XS2 1; bonds deposit bonds-XS2 @dave => funds at 0
 		read bonds holding bonds-XS2 @dave => 20 0
 
 		# Neither party gives unless both do.

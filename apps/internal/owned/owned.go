@@ -8,8 +8,9 @@
 // An object lapses at the time that its creator chose, and only if it has never
 // been paid into. Nothing that a stranger does brings that time nearer.
 //
-// An ID stays taken for ever once its object is gone, so a payment, a bid or a verdict reaches no
-// other, however late it comes. Rules 2 free it after half an hour, unless the object was paid into.
+// An object that can lapse gets a serial number that no other ever has, and each call on it names that. So a payment, a bid
+// or a verdict reaches no later object with the same ID, however late it comes, and nothing is kept of an object that is gone.
+// Rules 3 keep its ID taken for ever instead, and rules 2 for half an hour.
 package owned
 
 import (
@@ -19,7 +20,7 @@ import (
 	"tidewater.example/megablock/apps/internal/rule"
 )
 
-// An ID is the arguments "@creator reference". Under rules 0 and 1 its creator may use it again once the object is gone.
+// An ID is the arguments "@creator reference". Except under rules 2 and 3, its creator may use it again once the object is gone.
 type ID struct {
 	creator   appkit.Address
 	reference uint64
@@ -31,6 +32,15 @@ const Never = 0
 type record[R any] struct {
 	lapses uint64 `unit:"time"`
 	object R
+	serial uint64 `since:"4"`
+}
+
+// serialRules are the first under which new objects have serial numbers. That of any other object is zero.
+const serialRules = 4
+
+// Created is what a method returns that creates an object.
+type Created struct {
+	Serial uint64 `since:"4"`
 }
 
 func (r *record[R]) lapsed(now uint64) bool { return r.lapses != Never && now >= r.lapses }
@@ -39,7 +49,7 @@ func (r *record[R]) lapsed(now uint64) bool { return r.lapses != Never && now >=
 type Table[R any] struct {
 	noun    string
 	records *appkit.Table[ID, record[R]]
-	lapsing expiry.Queue[ID] // has the ID of every record that can lapse
+	lapsing expiry.Queue[ID] // has the ID of every record that can lapse, unless [lapsingPages] has it
 }
 
 // NewTable returns the table whose objects are called noun, in keys and in reasons.
@@ -49,13 +59,16 @@ func NewTable[R any](noun string) Table[R] {
 
 // Schema returns the tables of the objects, of their queue, and of the IDs of those that are gone.
 func (t Table[R]) Schema() appkit.Schema {
-	return appkit.Schema{t.records, t.lapsing.Schema(), appkit.DeclaredSince(retiringRules, retired), appkit.DeclaredSince(rememberingRules, gone)}
+	return appkit.Schema{
+		t.records, t.lapsing.Schema(), appkit.DeclaredSince(retiringRules, retired), appkit.DeclaredSince(rememberingRules, gone),
+		appkit.DeclaredSince(serialRules, appkit.Schema{lapsing, lapsingPages}),
+	}
 }
 
 // Fill stores the operator's standing objects.
 func (t Table[R]) Fill(g *appkit.Genesis, operator appkit.Address, object R) {
 	for reference := range uint64(registry.Standing) {
-		t.records.Set(g, ID{operator, reference}, record[R]{Never, object})
+		t.records.Set(g, ID{operator, reference}, record[R]{lapses: Never, object: object})
 	}
 	t.lapsing.Start(g)
 }
@@ -65,28 +78,37 @@ func After(leg *appkit.Leg, seconds uint64) (uint64, error) {
 	return appkit.Add(leg.Now, seconds), rule.Positive("the duration", seconds)
 }
 
-// Create stores an object of the sender's, or rejects if the reference is or was in use.
+// Create stores an object of the sender's, or rejects if the reference is in use.
 // It lapses at a time from [After], or [Never].
-func (t Table[R]) Create(leg *appkit.Leg, reference, lapses uint64, object R) error {
+func (t Table[R]) Create(leg *appkit.Leg, reference, lapses uint64, object R) (Created, error) {
 	id := ID{leg.Sender, reference}
 	old, stored := t.records.Lookup(leg, id)
 	if stored && !old.lapsed(leg.Now) {
-		return appkit.Reject(rule.Taken, "the sender already has %s %d", t.noun, reference)
+		return Created{}, appkit.Reject(rule.Taken, "the sender already has %s %d", t.noun, reference)
+	}
+	if leg.Rules >= serialRules && lapses != Never {
+		serial := t.enlist(leg, id, stored)
+		t.records.Set(leg, id, record[R]{lapses, object, serial})
+		return Created{serial}, nil
 	}
 	if leg.Rules >= retiringRules && (stored || isRetired(leg, id)) {
-		return appkit.Reject(rule.Taken, "the sender has had %s %d: use a new reference", t.noun, reference)
+		return Created{}, appkit.Reject(rule.Taken, "the sender has had %s %d: use a new reference", t.noun, reference)
 	}
-	t.records.Set(leg, id, record[R]{lapses, object})
-	if stored || lapses == Never {
-		return nil
+	t.records.Set(leg, id, record[R]{lapses: lapses, object: object})
+	if !stored && lapses != Never {
+		t.lapsing.Add(leg, id, func(oldest ID) bool { return t.examine(leg, oldest) })
 	}
-	t.lapsing.Add(leg, id, func(oldest ID) bool { return t.examine(leg, oldest) })
-	return nil
+	return Created{}, nil
 }
 
 // Tidy is the method that deletes lapsed objects and creates none.
 func (t Table[R]) Tidy(leg *appkit.Leg, _ struct{}) error {
-	t.lapsing.Tidy(leg, func(oldest ID) bool { return t.examine(leg, oldest) })
+	if leg.Rules < serialRules {
+		t.lapsing.Tidy(leg, func(oldest ID) bool { return t.examine(leg, oldest) })
+		return nil
+	}
+	t.tidyPage(leg)
+	forget(leg, gone, 1, forget(leg, retired, 1, forgottenAtOnce))
 	return nil
 }
 
@@ -101,7 +123,7 @@ func (t Table[R]) examine(leg *appkit.Leg, id ID) bool {
 }
 
 func (t Table[R]) delete(leg *appkit.Leg, id ID, lapses uint64) {
-	if t.records.Delete(leg, id); leg.Rules >= retiringRules {
+	if t.records.Delete(leg, id); leg.Rules >= retiringRules && leg.Rules < serialRules {
 		retire(leg, id, lapses)
 	}
 }
@@ -138,7 +160,7 @@ func (o *Object[R]) Take(leg *appkit.Leg, asset string, portion appkit.Portion) 
 // Delete deletes the object when the method returns.
 func (o *Object[R]) Delete() { o.deleted = true }
 
-// Method returns a method whose first arguments are an [ID]. It finds the object,
+// Method returns a method whose first arguments are an [ID], and whose last is a serial number. It finds the object,
 // lets change alter it given the other arguments, and stores it.
 func Method[R, A any](t Table[R], change func(*appkit.Leg, *Object[R], A) error) func(*appkit.Leg) error {
 	return Returning(t, func(leg *appkit.Leg, o *Object[R], args A) (struct{}, error) { return struct{}{}, change(leg, o, args) })
@@ -147,13 +169,17 @@ func Method[R, A any](t Table[R], change func(*appkit.Leg, *Object[R], A) error)
 // Returning is like [Method] for a change that returns values.
 func Returning[R, A, V any](t Table[R], change func(*appkit.Leg, *Object[R], A) (V, error)) func(*appkit.Leg) error {
 	type identified struct {
-		id   ID
-		rest A `name:"portion" decimals:"6" unit:"USD"` // unless it is a struct
+		id     ID
+		rest   A      `name:"portion" decimals:"6" unit:"USD"` // unless it is a struct
+		serial uint64 `since:"4"`
 	}
 	return appkit.Returning(func(leg *appkit.Leg, a identified) (values V, err error) {
 		r, err := t.find(leg, leg.Now, a.id)
 		if err != nil {
 			return values, err
+		}
+		if r.serial != a.serial {
+			return values, appkit.Reject(rule.Changed, "the call is not for this %s, whose serial number is %d", t.noun, r.serial)
 		}
 		o := Object[R]{ID: a.id, Value: r.object, lapses: r.lapses}
 		if values, err = change(leg, &o, a.rest); err != nil {
@@ -162,7 +188,7 @@ func Returning[R, A, V any](t Table[R], change func(*appkit.Leg, *Object[R], A) 
 		if o.deleted {
 			t.delete(leg, a.id, o.lapses)
 		} else {
-			t.records.Set(leg, a.id, record[R]{o.lapses, o.Value})
+			t.records.Set(leg, a.id, record[R]{o.lapses, o.Value, r.serial})
 		}
 		return values, nil
 	})

@@ -66,12 +66,17 @@ func (p Purse) Matches(real format.Purse) bool {
 type method struct {
 	kinds []func(format.Value) bool
 	run   func(*leg)
+	// numbered says that from rules 4 on a serial number may follow the arguments.
+	numbered bool
 }
 
 // on defines a method by its heading in the document, such as "transfer @to asset amount".
 func (app *application) on(heading string, run func(*leg)) {
 	words := strings.Fields(heading)
-	m := method{run: run}
+	m := method{run: run, numbered: words[len(words)-1] == "serial"}
+	if m.numbered {
+		words = words[:len(words)-1]
+	}
 	for _, word := range words[1:] {
 		m.kinds = append(m.kinds, kindOf(word))
 	}
@@ -99,6 +104,7 @@ type leg struct {
 	now    uint64
 	purse  Purse
 	args   []format.Value
+	serial uint64 // the last argument of a numbered method, or zero
 
 	values, events [][]byte
 }
@@ -134,6 +140,10 @@ func (l *leg) run(app *application, call []byte) (code string) {
 	require(err == nil, "malformed")
 	m, known := app.methods[name]
 	require(known, "unknown_method")
+	l.serial = 0
+	if last := len(m.kinds); m.numbered && app.rules >= 4 && len(l.args) == last+1 && l.args[last].Kind == format.KindUint {
+		l.args, l.serial = l.args[:last], l.args[last].Uint
+	}
 	require(len(l.args) == len(m.kinds), "malformed")
 	for i, fits := range m.kinds {
 		require(fits(l.args[i]), "malformed")

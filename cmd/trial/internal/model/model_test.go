@@ -53,13 +53,14 @@ func TestPastHeightsStayReadableForAWhile(t *testing.T) {
 	f.height(modeltest.Leg("ledger", "transfer", stranger.Value(), dollar, format.Uint(5)))
 	f.height()
 	f.height(modeltest.Leg("ledger", "transfer", stranger.Value(), dollar, format.Uint(1)))
-	for height, want := range []string{"", "", "5 0 0 0", "5 0 0 0", "6 0 0 0"} {
+	const five, six = "5 0 0 0 1 9581148639087302981", "6 0 0 0 2 10094976937449713173"
+	for height, want := range []string{"", "", five, five, six} {
 		f.want(key, format.Height(height), want)
 	}
 	for range mostKept {
 		f.height()
 	}
-	f.want(key, 4, "6 0 0 0")
+	f.want(key, 4, six)
 	if _, err := f.Read(key, 3); !errors.Is(err, ErrForgotten) || f.versions() != 0 {
 		t.Errorf("a read beyond the kept heights gives %v, and %d versions are left", err, f.versions())
 	}
@@ -84,8 +85,8 @@ func TestTheAuditNoticesMoneyFromNowhere(t *testing.T) {
 		f := newFixture(t)
 		f.app(app).on("conjure", func(*leg) {
 			switch accounts := f.app(app).tables[0].(type) {
-			case *table[format.Address, Amounts]:
-				accounts.set(format.Address{7}, dollars(1))
+			case *table[format.Address, ledgerAccount]:
+				accounts.set(format.Address{7}, ledgerAccount{Balances: dollars(1)})
 			case *table[format.Address, trader]:
 				accounts.set(format.Address{7}, trader{Balance: dollars(1)})
 			}

@@ -50,6 +50,7 @@ type ownedID struct {
 type ownedRecord[R any] struct {
 	Lapses uint64
 	Object R
+	Serial added
 }
 
 func (r ownedRecord[R]) hasLapsed(now uint64) bool { return 0 < r.Lapses && r.Lapses <= now }
@@ -60,7 +61,11 @@ type owned[R any] struct {
 	queue   queue[ownedID]
 	retired *table[uint64, retiredPage]
 	gone    *table[uint64, retiredPage]
+	lapsing *table[struct{}, lapsingEnds]
+	pages   *table[uint64, retiredPage]
 }
+
+type lapsingEnds struct{ Head, Tail, Serial uint64 }
 
 type retiredPage struct{ Entries blob }
 
@@ -104,6 +109,7 @@ func (o owned[R]) end(l *leg, id ownedID) {
 		until = math.MaxUint64
 	}
 	switch o.delete(id); {
+	case o.app.rules >= 4:
 	case o.app.rules >= 3:
 		p, mark, _ := search(o.gone, 8, id, func(bool, blob) bool { return false })
 		p.put(o.gone, mark)
@@ -117,7 +123,7 @@ func (o owned[R]) end(l *leg, id ownedID) {
 // first, which holds no money.
 func newOwned[R any](app *application, name string, first R, worth func(R) Amounts) owned[R] {
 	atGenesis := func(id ownedID) (ownedRecord[R], bool) {
-		return ownedRecord[R]{0, first}, id.Creator == app.model.operator && id.Reference < objects
+		return ownedRecord[R]{Object: first}, id.Creator == app.model.operator && id.Reference < objects
 	}
 	return owned[R]{
 		table: newTable(app, name, atGenesis, func(r ownedRecord[R]) Amounts { return worth(r.Object) }),
@@ -125,6 +131,8 @@ func newOwned[R any](app *application, name string, first R, worth func(R) Amoun
 
 		retired: newTable(app, "retired", noPage, nil),
 		gone:    newTable(app, "gone", noPage, nil),
+		lapsing: newTable(app, "lapsing", func(struct{}) (none lapsingEnds, _ bool) { return none, false }, nil),
+		pages:   newTable(app, "lapsing_page", noPage, nil),
 	}
 }
 
@@ -133,26 +141,103 @@ func (o owned[R]) create(l *leg, lapses uint64, object R) {
 	id := ownedID{l.sender, l.uint(0)}
 	old, recorded := o.lookup(id)
 	require(!recorded || old.hasLapsed(l.now), "taken")
+	if o.app.rules >= 4 && lapses != 0 {
+		if !recorded {
+			o.enqueue(append(append(o.takeFormer(l), o.take(l, 2)...), id))
+		}
+		ends := o.ends()
+		ends.Serial++
+		o.lapsing.set(struct{}{}, ends)
+		o.set(id, ownedRecord[R]{lapses, object, added(l.returns(ends.Serial))})
+		return
+	}
 	_, _, retired := search(o.retired, 16, id, func(own bool, until blob) bool { return own && (o.app.rules >= 3 || l.now < until.number()) })
 	_, _, gone := search(o.gone, 8, id, func(own bool, _ blob) bool { return own })
 	require(o.app.rules < 2 || !recorded && !retired && !gone, "taken")
-	o.set(id, ownedRecord[R]{lapses, object})
+	o.set(id, ownedRecord[R]{Lapses: lapses, Object: object})
 	if recorded || lapses == 0 {
 		return
 	}
 	o.queue.push(id)
-	o.tidy(l)
+	o.turn(l)
+}
+
+// survives deletes an object that has lapsed, and reports whether it can still do so.
+func (o owned[R]) survives(l *leg, id ownedID) bool {
+	r := o.get(id)
+	if r.hasLapsed(l.now) {
+		o.end(l, id)
+		return false
+	}
+	return r.Lapses != 0
+}
+
+func (o owned[R]) turn(l *leg) {
+	for i := 0; i < 2 && !o.queue.isEmpty(); i++ {
+		if oldest := o.queue.pop(); o.survives(l, oldest) {
+			o.queue.push(oldest)
+		}
+	}
 }
 
 func (o owned[R]) tidy(l *leg) {
-	for i := 0; i < 2 && !o.queue.isEmpty(); i++ {
-		oldest := o.queue.pop()
-		switch r := o.get(oldest); {
-		case r.hasLapsed(l.now):
-			o.end(l, oldest)
-		case r.Lapses != 0:
-			o.queue.push(oldest)
+	if o.app.rules < 4 {
+		o.turn(l)
+		return
+	}
+	o.enqueue(o.takeFormer(l))
+	for page := o.ends().Head / 16; o.ends().Head/16 == page && o.ends().Head < o.ends().Tail; {
+		o.enqueue(o.take(l, 16-o.ends().Head%16))
+	}
+	left := 64
+	var forget func(tree *table[uint64, retiredPage], page uint64)
+	forget = func(tree *table[uint64, retiredPage], page uint64) {
+		if _, present := tree.lookup(page); present && left > 0 {
+			forget(tree, 2*page)
+			if forget(tree, 2*page+1); left > 0 {
+				tree.delete(page)
+				left--
+			}
 		}
+	}
+	forget(o.retired, 1)
+	forget(o.gone, 1)
+}
+
+func (o owned[R]) ends() lapsingEnds { return o.lapsing.get(struct{}{}) }
+
+// takeFormer pops up to two IDs of the queue that rules before 4 have, and returns the survivors.
+func (o owned[R]) takeFormer(l *leg) (survivors []ownedID) {
+	for i := 0; i < 2 && !o.queue.isEmpty(); i++ {
+		if oldest := o.queue.pop(); o.survives(l, oldest) {
+			survivors = append(survivors, oldest)
+		}
+	}
+	return survivors
+}
+
+// take does the same for the queue of pages.
+func (o owned[R]) take(l *leg, most uint64) (survivors []ownedID) {
+	for ends := o.ends(); most > 0 && ends.Head < ends.Tail; most-- {
+		entry := o.pages.get(ends.Head / 16).Entries[ends.Head%16*40:]
+		if ends.Head%16 == 15 {
+			o.pages.delete(ends.Head / 16)
+		}
+		ends.Head++
+		o.lapsing.set(struct{}{}, ends)
+		if id := (ownedID{format.Address([]byte(entry[:32])), entry[32:40].number()}); o.survives(l, id) {
+			survivors = append(survivors, id)
+		}
+	}
+	return survivors
+}
+
+func (o owned[R]) enqueue(ids []ownedID) {
+	for _, id := range ids {
+		ends := o.ends()
+		o.pages.set(ends.Tail/16, retiredPage{o.pages.get(ends.Tail/16).Entries + blob(binary.BigEndian.AppendUint64(id.Creator[:], id.Reference))})
+		ends.Tail++
+		o.lapsing.set(struct{}{}, ends)
 	}
 }
 
@@ -164,6 +249,7 @@ func (o owned[R]) update(steps func(*leg, *R) (stays bool)) func(*leg) {
 		id := ownedID{l.address(0), l.uint(1)}
 		*r = o.find(id)
 		require(!r.hasLapsed(l.now), "not_found")
+		require(uint64(r.Serial) == l.serial, "changed")
 		before := l.purse.Coins
 		if !steps(l, &r.Object) {
 			o.end(l, id)

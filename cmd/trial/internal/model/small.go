@@ -28,24 +28,24 @@ func foundEscrow(app *application) {
 		require(d.State != open, "early")
 		require(d.State == released && l.sender == d.Payee || d.State == refunded && l.sender == d.Payer, "denied")
 	}
-	app.on("fund @payer reference @payee @arbiter portion", deals.update(func(l *leg, d *deal) bool {
+	app.on("fund @payer reference @payee @arbiter portion serial", deals.update(func(l *leg, d *deal) bool {
 		mayPayIn(l, d)
 		raise(&d.Held, l.portion(4, usd))
 		return true
 	}))
-	app.on("release @payer reference", deals.update(func(l *leg, d *deal) bool {
+	app.on("release @payer reference serial", deals.update(func(l *leg, d *deal) bool {
 		require(d.State == open, "closed")
 		require(l.sender == d.Payer || l.sender == d.Arbiter, "denied")
 		d.State = released
 		return true
 	}))
-	app.on("refund @payer reference", deals.update(func(l *leg, d *deal) bool {
+	app.on("refund @payer reference serial", deals.update(func(l *leg, d *deal) bool {
 		require(d.State == open, "closed")
 		require(l.sender == d.Payee || l.sender == d.Arbiter, "denied")
 		d.State = refunded
 		return true
 	}))
-	app.on("collect @payer reference", deals.update(func(l *leg, d *deal) bool {
+	app.on("collect @payer reference serial", deals.update(func(l *leg, d *deal) bool {
 		mayCollect(l, d)
 		require(d.Held != 0, "funds")
 		l.give(usd, l.returns(d.Held))
@@ -66,14 +66,14 @@ func foundEscrow(app *application) {
 		}
 		return worth
 	}
-	app.on("pledge @payer reference @payee @arbiter asset portion", deals.update(func(l *leg, d *deal) bool {
+	app.on("pledge @payer reference @payee @arbiter asset portion serial", deals.update(func(l *leg, d *deal) bool {
 		mayPayIn(l, d)
 		id, asset := pledgeID{ownedID{l.address(0), l.uint(1)}, l.text(4)}, slices.Index(Assets[:], l.text(4))
 		require(asset >= 0, "purse")
 		pledges.set(id, pledge{add(pledges.get(id).Amount, l.portion(5, asset))})
 		return true
 	}))
-	app.on("claim @payer reference asset", deals.update(func(l *leg, d *deal) bool {
+	app.on("claim @payer reference asset serial", deals.update(func(l *leg, d *deal) bool {
 		mayCollect(l, d)
 		id := pledgeID{ownedID{l.address(0), l.uint(1)}, l.text(2)}
 		held, present := pledges.lookup(id)
@@ -99,7 +99,7 @@ func foundAuction(app *application) {
 		lots.create(l, end, lot{l.sender, end, l.sender, 0, 0})
 		till.tip(l)
 	})
-	app.on("bid @seller reference portion", lots.update(func(l *leg, o *lot) bool {
+	app.on("bid @seller reference portion serial", lots.update(func(l *leg, o *lot) bool {
 		require(l.now < o.End, "closed")
 		n := l.portion(2, usd)
 		if raise(&o.Held, n); n > o.Best {
@@ -108,7 +108,7 @@ func foundAuction(app *application) {
 		}
 		return true
 	}))
-	app.on("collect @seller reference", lots.update(func(l *leg, o *lot) bool {
+	app.on("collect @seller reference serial", lots.update(func(l *leg, o *lot) bool {
 		require(l.now >= o.End, "early")
 		require(l.sender == o.Seller, "denied")
 		require(o.Held != 0, "funds")
@@ -132,20 +132,20 @@ func foundInvoices(app *application) {
 		invoices.create(l, add(l.now, l.positive(3)), invoice{l.sender, l.address(1), due, 0})
 		till.tip(l)
 	})
-	app.on("pay @seller reference portion", invoices.update(func(l *leg, i *invoice) bool {
+	app.on("pay @seller reference portion serial", invoices.update(func(l *leg, i *invoice) bool {
 		n := l.portion(2, usd)
 		require(n <= i.Due, "limit")
 		i.Due = l.returns(i.Due - n)
 		raise(&i.Held, n)
 		return true
 	}))
-	app.on("waive @seller reference amount", invoices.update(func(l *leg, i *invoice) bool {
+	app.on("waive @seller reference amount serial", invoices.update(func(l *leg, i *invoice) bool {
 		require(l.sender == i.Seller, "denied")
 		require(l.positive(2) <= i.Due, "limit")
 		i.Due -= l.uint(2)
 		return i.Due != 0 || i.Held != 0
 	}))
-	app.on("collect @seller reference", invoices.update(func(l *leg, i *invoice) bool {
+	app.on("collect @seller reference serial", invoices.update(func(l *leg, i *invoice) bool {
 		require(l.sender == i.Seller, "denied")
 		require(i.Held != 0, "funds")
 		l.give(usd, l.returns(i.Held))
