@@ -50,11 +50,11 @@ func TestEarlierRulesKnowNoAddedField(t *testing.T) {
 
 func TestAnAddedFieldMustBeANumberAtTheEnd(t *testing.T) {
 	type early struct {
-		fee    uint64 `since:"2"`
-		amount uint64
+		Fee    uint64 `since:"2"`
+		Amount uint64
 	}
 	type text struct {
-		memo string `since:"2"`
+		Memo string `since:"2"`
 	}
 	for name, declare := range map[string]func(){
 		"before another": func() { layoutOf[early]() },
