@@ -26,6 +26,8 @@ type connection struct {
 
 	calls    atomic.Int32 // under way
 	lastUsed atomic.Int64 // in Unix nanoseconds
+	// firstSentElsewhere is when a call was first told to use another node.
+	firstSentElsewhere atomic.Pointer[time.Time]
 }
 
 // A host is an address, or a member.

@@ -200,7 +200,9 @@ func (s *Server) connectError(ctx context.Context, err error) error {
 	case fromTransport:
 		return err
 	}
-	return s.refusalError(s.refusalFor(err))
+	why := s.refusalFor(err)
+	retireIfUseless(ctx, why, time.Now())
+	return s.refusalError(why)
 }
 
 func (s *Server) refusalError(r refusal) *connect.Error {

@@ -141,5 +141,14 @@ func (n *node) noteNetwork(d *doorman, verdict openness.Verdict) error {
 	case changed && verdict == openness.Doubted:
 		n.log.Warn("a validator serves only members, so this follower serves nobody until it hears more of the others")
 	}
-	return wholefile.Write(n.home.NetworkMark(), []byte(networkMarks[verdict]), 0o644)
+	recalled := n.recallNetwork()
+	if recalled == verdict {
+		return nil
+	}
+	err := wholefile.Write(n.home.NetworkMark(), []byte(networkMarks[verdict]), 0o644)
+	if isUnwritable(err) && recalled != openness.Open { // Only a mark that says so could make the next start serve strangers.
+		n.log.Info("the home cannot be written, so after a restart this follower must hear again whether it may serve strangers", "error", err)
+		return nil
+	}
+	return err
 }

@@ -1,11 +1,22 @@
 package node
 
 import (
+	"io/fs"
 	"strings"
+	"syscall"
 	"testing"
 
 	"tidewater.example/megablock/internal/execute"
 )
+
+func TestANodeThatMayNotWriteAFileIsNotAdvisedToEmptyItsData(t *testing.T) {
+	for _, cause := range []error{syscall.EROFS, syscall.EACCES} {
+		advice := (&node{settings: new(settings)}).withRemedy("openness", &fs.PathError{Op: "open", Path: "NETWORK", Err: cause}).Error()
+		if strings.Contains(advice, "empty") || !strings.Contains(advice, "NETWORK") {
+			t.Error(advice)
+		}
+	}
+}
 
 func TestANodeThatCannotFollowTheChainIsNotAdvisedToEmptyItsData(t *testing.T) {
 	advice := (&node{settings: new(settings)}).withRemedy("executor", execute.ErrCannotFollow).Error()

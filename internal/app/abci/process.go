@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// startTimeout is how long an application may take to load its state and listen.
-	startTimeout = 10 * time.Minute
+	// remindEvery is how often the log says that an application has yet to listen. No wait for that is too long,
+	// since a large one takes hours to load or migrate its store, and would begin again if it were ended.
+	remindEvery = time.Minute
 	// vacateTimeout is how long the application of a killed adapter may take to die.
 	vacateTimeout = 10 * time.Second
 	dialEvery     = 20 * time.Millisecond
@@ -66,8 +67,12 @@ func (a *Adapter) launch(dir string) error {
 			a.fail(cmp.Or(p.err, errors.New("the application has ended")))
 		}
 	}()
-	if err := dial.await(ctx, true, startTimeout); err != nil {
-		return fmt.Errorf("wait for the application at %s: %w", a.config.Address, err)
+	for began := time.Now(); dial.await(ctx, true, remindEvery) != nil; {
+		if ctx.Err() != nil {
+			return fmt.Errorf("wait for the application at %s: %w", a.config.Address, context.Cause(ctx))
+		}
+		a.config.Logger.Warn("the application runs, and does not listen yet: it may be loading its state, or have another address",
+			"address", a.config.Address, "for", time.Since(began).Round(time.Second))
 	}
 	return p.connect(ctx, dial, a.config.GRPC)
 }

@@ -62,14 +62,15 @@ type Config struct {
 
 type gateway struct {
 	Config
-	life   context.Context
-	outbox *outbox
+	life    context.Context
+	outbox  *outbox
+	history *reader
 }
 
 // Handler serves JSON-RPC by POST. It refuses pages of other origins, which could spend the payer's credit.
 // It follows what it has sent until ctx ends.
 func Handler(ctx context.Context, config Config) http.Handler {
-	g := &gateway{Config: config, life: ctx}
+	g := &gateway{Config: config, life: ctx, history: newReader(ctx, config)}
 	g.outbox = newOutbox(g.send)
 	methods := http.NewServeMux()
 	server.RegisterRPCFuncs(methods, map[string]*server.RPCFunc{

@@ -4,10 +4,8 @@ package cometrpc
 // So a rejection is its result only while the application's history shows no copy that has applied.
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	results "github.com/cometbft/cometbft/rpc/core/types"
@@ -62,22 +60,18 @@ func (g *gateway) seekCopy(ctx context.Context, d *delivery) error {
 	if d.copies.applied.Load() != nil {
 		return nil
 	}
-	q := client.HistoryQuery{Subject: format.Subject{Application: g.Application}, Cursor: *d.copies.next.Load(), Limit: client.MaxHistoryEntries}
-	isCopy := func(leg format.Leg) bool { return leg.App == g.Application && bytes.Equal(leg.Call, d.tx) }
-	newest, err := g.Network.Sync(ctx)
-	for err == nil && q.Cursor.Height <= newest {
-		var page *client.HistoryPage
-		if page, err = g.Network.History(ctx, q, client.ReadOptions{}); err != nil {
+	newest, err := g.history.newest(ctx)
+	for from := *d.copies.next.Load(); err == nil && from.Height <= newest; {
+		var p *page
+		if p, err = g.history.page(ctx, from); err != nil {
 			break
 		}
-		for _, e := range page.Entries {
-			if e.Outcome.Status == format.Applied && slices.ContainsFunc(e.Tx.Legs, isCopy) {
-				d.copies.applied.Store(resultOf(d.tx, e.Receipt))
-				return nil
-			}
+		if receipt := p.applied[d.tx.Key()]; receipt != nil {
+			d.copies.applied.Store(resultOf(d.tx, receipt))
+			return nil
 		}
-		q.Cursor = page.Next
-		d.copies.next.Store(&page.Next)
+		from = p.next
+		d.copies.next.Store(new(from))
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package sqlindex
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -15,6 +16,10 @@ import (
 	"github.com/jackc/pgx/v5/stdlib"
 )
 
+// hostTimeout is how long each of a URL's hosts may take to answer, unless the URL has a connect_timeout.
+// Without one, a silent host would use up every attempt, and the next would never be tried.
+const hostTimeout = 5 * time.Second
+
 type postgres struct{}
 
 func openPostgres(url string, writes bool) (*sql.DB, error) {
@@ -25,7 +30,8 @@ func openPostgres(url string, writes bool) (*sql.DB, error) {
 	config.RuntimeParams["client_encoding"] = "UTF8"    // whatever the role's or the database's default is
 	config.RuntimeParams["DateStyle"] = "ISO"           // likewise, since results come as text
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec // A named statement would outlive its transaction, and so clash behind a pooler.
-	if writes && config.ValidateConnect == nil {        // Among several hosts, it takes the primary.
+	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, hostTimeout)
+	if writes && config.ValidateConnect == nil { // Among several hosts, it takes the primary.
 		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
 	}
 	return stdlib.OpenDB(*config), nil
