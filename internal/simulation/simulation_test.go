@@ -148,6 +148,9 @@ func parseSeeds(t *testing.T, text string) (seeds []uint64) {
 	return seeds
 }
 
+// busyCores has an element for each worker, so that tests which run side by side start one for each core in all.
+var busyCores = make(chan struct{}, runtime.GOMAXPROCS(0))
+
 // runSeeds runs seeds in a process for each core, with further environment
 // variables, and passes on their reports until more returns false.
 func runSeeds(binary string, seeds []uint64, env []string, more func(report) bool) {
@@ -166,7 +169,9 @@ func runSeeds(binary string, seeds []uint64, env []string, more func(report) boo
 		workers.Go(func() {
 			for share := range queue {
 				for len(share) > 0 && ctx.Err() == nil {
+					busyCores <- struct{}{}
 					share = share[runWorker(ctx, binary, share, env, reports):]
+					<-busyCores
 				}
 			}
 		})
