@@ -6,6 +6,7 @@
 // It needs about 8 GB of disk. Making the chain takes longer than replaying it, so
 // -args -chain DIR keeps it for the next run.
 //
-// BenchmarkBuild times the serial path of a height, and BenchmarkFloor the parts from
+// BenchmarkBuild times the serial path of a height, and BenchmarkFlood the rate that a proposer
+// carries while it receives the next cut. BenchmarkFloor times the parts from
 // which the floors of a transaction's cost are computed.
 package replay
