@@ -22,7 +22,7 @@ func (w *world) attendReboots() {
 		}
 		for _, n := range w.validators() {
 			switch since := asking[n.life]; {
-			case !w.calm || n.adversary != nil || !n.rebooted || !n.running() || !n.awaitsTheFaulty():
+			case !w.calm || n.adversary != nil || !n.running() || (!n.isAsAfterAReboot() || !n.awaitsTheFaulty()) && !n.isAQuorumThatAwaitsTheFaulty():
 				delete(asking, n.life)
 			case since.IsZero():
 				asking[n.life] = time.Now()
@@ -35,12 +35,24 @@ func (w *world) attendReboots() {
 	}
 }
 
+// isAsAfterAReboot reports whether a key has yet to vote after a reboot, or has recovered and still owes its fence.
+func (n *node) isAsAfterAReboot() bool { return n.rebooted || n.owesFence }
+
 // awaitsTheFaulty reports whether a node waits for faulty validators that would be a quorum together with half of the power.
 func (n *node) awaitsTheFaulty() bool {
 	awaited := n.life.engine.Status().Awaited
 	return n.couldHideAQuorum(n.world.power(func(other *node) bool {
 		return other.power > 0 && other.isOut() && slices.Contains(awaited, n.rosterAt(forever)[other.peer].Name)
 	}))
+}
+
+// isAQuorumThatAwaitsTheFaulty reports whether a key that needs no other's vote waits for peers, and only for faulty ones.
+func (n *node) isAQuorumThatAwaitsTheFaulty() bool {
+	awaited := n.life.engine.Status().Awaited
+	return awaited != nil && n.isQuorum(n.auditor.decided+2, func(other *node) bool { return other == n }) &&
+		!slices.ContainsFunc(n.validators(), func(other *node) bool {
+			return other.power > 0 && !other.isOut() && slices.Contains(awaited, n.rosterAt(forever)[other.peer].Name)
+		})
 }
 
 // couldHideAQuorum counts the half in the largest unit that divides every power, since no validators hold a part of that.
@@ -56,7 +68,7 @@ func (w *world) couldHideAQuorum(silent int64) bool {
 // mayRecoverUnattended reports whether a key may have barred some rounds by itself, as it does after
 // a reboot. Its record is never lost by that.
 func (n *node) mayRecoverUnattended(record *signer.Record) bool {
-	return n.rebooted && !record.Lost && record.Recovering == record.Unattended
+	return n.isAsAfterAReboot() && !record.Lost && record.Recovering == record.Unattended
 }
 
 func (w *world) listedFollowers() (listed []mesh.Follower) {

@@ -1,5 +1,7 @@
 # A key on a second machine: stints, and a fence
 
+Since format 4 [the chain keeps the fences](fences-in-the-chain.md), and hearsay and its model are gone. This entry tells how it came to that.
+
 **The problem.** A validator that [fails back from a spare](../bugs/consensus/fail-back-signs-twice.md) has a whole record and a memo. It must learn of the spare from whichever quorum answers first, and the spare's votes may have reached none of those.
 So the spare must leave a trace before it signs.
 

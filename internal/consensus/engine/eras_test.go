@@ -194,24 +194,6 @@ func TestADeadFollowerHaltsNoChainWhoseValidatorsAllRun(t *testing.T) {
 	})
 }
 
-func TestAnEarlierReleaseIsStillGreeted(t *testing.T) {
-	inArena(t, 0, []int64{1, 1}, func(t *testing.T, a *arena) {
-		a.traitor(1).Serve(wire.AskTopic, func(_ context.Context, _ mesh.Peer, request []byte) ([]byte, error) {
-			if must.Get(wire.ParseAsk(request)).Machine {
-				return nil, mesh.RemoteError("malformed encoding: 1 bytes left over")
-			}
-			answer := wire.Answer{Vouches: true}
-			if record := a.seats[0].voter.signer.Record(); record.Recovering {
-				answer.Votes = []wire.Vote{{Validator: 1, Statement: resign(a.roster, 1, signer.Statement{Position: lastBarred(record), Time: 1})}}
-			}
-			return answer.Append(nil), nil
-		})
-		if a.reboot(0); !a.within(time.Second, func() bool { return a.seats[0].Status().Voting }) {
-			t.Error(a.seats[0].Status().Reason)
-		}
-	})
-}
-
 func TestAnEquivocationByAValidatorsNextKeyIsKeptToo(t *testing.T) {
 	const offender = 1
 	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {

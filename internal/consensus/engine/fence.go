@@ -1,90 +1,216 @@
 package engine
 
 import (
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/cometbft/cometbft/types"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/mesh"
 )
 
-// This file commits the trace of a key that comes in by a fresh block. Too few may have saved its stint.
+// This file has the chain remember that a key has started on a machine without a [Memo], so that no peer needs to.
 //
-// A validator's fence is a height at which it has run without being able to go by its record. A memo from below
-// that is another machine's. Once the key has passed the fresh block it tells its peers its tip, and they put that into
-// their precommits. The key waits for a polka for a block with a blocking share of those. Whoever prevotes for such a
-// block has saved the fence, so every quorum can show it to the machine that comes back.
+// From format 4 each manifest has the validators' [format.Fences]. A key without a memo asks for a new fence, and signs
+// only above a block that has it. To sign at the same height, another machine with that key needs the certificate
+// of the height below, and there it finds a fence that its own memo does not know. docs/design/rejoining.md has the argument.
 //
-// The fence travels in a precommit's time, below the millisecond, since a builder can leave out all else that
-// the honest have said. The validators take turns by height. Before format 3 those digits mean nothing.
+// A request travels in the precommits, in the digits of their time below the millisecond. A proposer could leave anything
+// else out, but each block holds a quorum's precommits for the one below, and its voters check the fences against those.
 
-// fencedAt returns the validator whose fence the precommits of a height carry.
-func (all *rosters) fencedAt(height format.Height) int {
-	return int(height % format.Height(len(all.book.At(height).Roster)))
+// requestLife is for how many heights a request for a fence is carried. Its key repeats it while it runs.
+const requestLife = 2
+
+// fenceRequests are those that this validator has heard, its own included.
+type fenceRequests struct {
+	mu          sync.Mutex
+	byValidator map[int]fenceRequest
 }
 
-// withFence returns the time of a precommit, in the same millisecond. A fence that is a million heights old is left out.
-func (e *Engine) withFence(at time.Time, height format.Height) time.Time {
-	if !e.hasFormat3(height) {
+// A fenceRequest asks for a fence above one height, and is carried through another.
+type fenceRequest struct {
+	above, through format.Height
+	mark           int
+}
+
+func (f *fenceRequests) add(validator int, request fenceRequest) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.byValidator[validator] = request
+}
+
+// next returns the fence whose request the precommits for a manifest carry. Each slot has the first claim at
+// the heights that it leaves as a remainder, so the honest agree there whatever a liar has asked of some of them.
+func (f *fenceRequests) next(m *format.Manifest, slots int) (_ format.Fence, found bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i := range slots {
+		validator := (int(m.Height%format.Height(slots)) + i) % slots
+		if r := f.byValidator[validator]; m.Fences.Of(validator).Height <= r.above && r.above <= m.Height && m.Height <= r.through {
+			return format.Fence{Validator: validator, Mark: r.mark}, true
+		}
+	}
+	return format.Fence{}, false
+}
+
+// withRequest returns the time of a precommit for a block, in the same millisecond.
+func (e *Engine) withRequest(at time.Time, block *types.Block) time.Time {
+	m, err := format.ParseManifest(block.Txs[0])
+	if err != nil || !e.hasFormat4(m.Height) {
 		return at
 	}
-	fence := min(e.stints.fence(e.fencedAt(height)), height)
 	at = at.Truncate(time.Millisecond)
-	if age := time.Duration(height + 1 - fence); fence > 0 && age < time.Millisecond {
-		return at.Add(age)
+	if fence, found := e.voter.requests.next(m, e.size()); found {
+		return at.Add(time.Duration(1 + fence.Validator + fence.Mark*format.MaxValidators))
 	}
 	return at
 }
 
-// fenceIn returns the highest fence that a blocking share of a block's precommits carries, or zero, and whose it is.
-func (all *rosters) fenceIn(commit *types.Commit) (validator int, fence format.Height) {
-	height := format.Height(commit.Height)
-	if height == 0 || !all.hasFormat3(height) {
-		return 0, 0
+// fencesAbove returns those of a block that stands on a manifest, which is nil at the genesis, and holds precommits for it.
+// A request counts if a blocking share carries it, of which some is honest.
+func (all *rosters) fencesAbove(below *format.Manifest, commit *types.Commit) format.Fences {
+	if below == nil || !all.hasFormat4(below.Height) {
+		return nil
 	}
-	r := all.at(height)
-	return all.fencedAt(height), format.Height(r.sharedBy(r.blocking, func(signer int) int64 {
-		if precommit := r.precommitIn(commit, signer); precommit != nil {
-			if age := int64(precommit.Timestamp.Nanosecond()) % int64(time.Millisecond); age > 0 {
-				return max(commit.Height+1-age, 0)
-			}
+	r, fences, carried := all.at(below.Height), below.Fences, map[int]int64{}
+	for _, voter := range r.Index {
+		if precommit := r.precommitIn(commit, voter); precommit != nil {
+			carried[precommit.Timestamp.Nanosecond()%int(time.Millisecond)-1] += r.power(voter)
 		}
-		return 0
-	}))
-}
-
-// savesFence comes before a prevote for a new block, and fails only if the session ends.
-func (s *session) savesFence(block *types.Block) bool {
-	validator, fence := s.fenceIn(block.LastCommit)
-	return s.stints.raise(s.ctx, validator, fence) == nil
-}
-
-// hearFence takes the one that a peer shows, and reports whether that peer's word must not count. It may be
-// lying, so only a blocking share voids the memo. Every block brings more of them the fence.
-func (v *voter) hearFence(peer int, fence format.Height) bool {
-	e, record := v.engine, v.signer.Record()
-	signed := max(record.Last().Height, record.Abstain)
-	// The fence of a key that this one replaces says nothing of a machine that has yet to sign.
-	if fence <= signed || record.Lost || signed == 0 && !v.isSeated(fence) {
-		return false
 	}
+	for _, request := range slices.Sorted(maps.Keys(carried)) {
+		fence := format.Fence{Validator: request % format.MaxValidators, Height: below.Height + 1, Mark: request / format.MaxValidators}
+		if carried[request] >= r.blocking && request >= 0 && fence.Mark <= format.MaxFenceMark {
+			fences = fences.With(fence)
+		}
+	}
+	return fences
+}
+
+// newestFences returns those of the newest certificate.
+func (e *Engine) newestFences() format.Fences {
+	if newest := e.ahead.last(); newest != nil {
+		return newest.Manifest.Fences
+	}
+	return nil
+}
+
+// fencing is what a memo holds of its key's fences.
+type fencing struct {
+	// Known is a decided height. A fence above it is another machine's, unless it is the one that is owed.
+	Known format.Height
+	// Owed, unless it is zero, says that the key signs although the chain has yet to give it a fence above this height.
+	// That is so after a recovery, since the chain had halted without the key. Until then only its stint guards it.
+	Owed format.Height
+}
+
+// awaitFence takes a height above which the key has not signed, and returns one above which it may sign without a memo.
+// Under format 4 it asks for a fence until the chain has one.
+//
+// The fence must lie one height further, and so above all that a machine which still owes its own would pass over.
+func (v *voter) awaitFence(blindThrough format.Height) (through format.Height, ready bool) {
+	e := v.engine
+	if !e.hasFormat4(e.Newest()) {
+		return blindThrough, true
+	}
+	fence := e.newestFences().Of(v.self)
+	if v.wanted = blindThrough + 1; fence.Height <= v.wanted || fence.Mark != 0 {
+		v.wanted = max(v.wanted, fence.Height)
+		return 0, false
+	}
+	v.fencedIn = v.stint.get()
+	v.setFencing(fencing{Known: e.Newest()})
+	return v.fencing.Known, true
+}
+
+func (v *voter) setFencing(f fencing) {
+	v.fencing = f
+	v.owed.Store(uint64(f.Owed))
+}
+
+// heedFence comes before each signature. It voids the memo if the newest certificate has another machine's fence.
+func (v *voter) heedFence() error {
+	fence, f := v.engine.newestFences().Of(v.self), v.fencing
+	if !v.hasMemo || v.signer.Record().Lost || v.stint.get() != v.notedStint {
+		return nil
+	}
+	if fence.Height <= max(f.Known, f.Owed) {
+		// While this machine was stopped, the other one may have run on the word of a peer that has forgotten this one.
+		if v.notedStint == v.recalled && f.Owed > 0 && v.engine.inForce().namesBut(v.remembers) != nil {
+			v.dropMemo()
+		}
+		return nil
+	}
+	// A run may have asked to wait for a fence, and then have recovered.
+	own := f.Owed > 0 && (fence.Mark == markOf(v.notedStint.Number) || fence.Mark == 0 && v.notedStint != v.recalled)
+	// The fence of a key that this one replaces says nothing of a machine that has yet to sign.
+	inherited := f == fencing{} && v.noted.Height == 0 && !v.isAnnounced(fence.Height)
+	if own || inherited {
+		v.setFencing(fencing{Known: fence.Height})
+		return v.noteRecord()
+	}
+	v.dropMemo()
+	return nil
+}
+
+func (v *voter) dropMemo() {
 	v.stint.mu.Lock()
 	defer v.stint.mu.Unlock()
-	fenced, credible := e.greeting.hearOfFence(peer, fence)
-	if credible {
-		v.voidMemo(0)
-	}
-	return fenced
+	v.voidMemo(0)
 }
 
-// hearOfFence reports whether a fence lies above all that the memo allows for, and whether a blocking share has shown such.
-func (g *greeting) hearOfFence(validator int, fence format.Height) (fenced, credible bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if fence <= g.witnessedThrough {
-		return false, false
+// markOf returns the [format.Fence.Mark] of a recovery in some stint.
+func markOf(stint uint64) int { return 1 + int(stint%format.MaxFenceMark) }
+
+// askForFence tells every validator, once in a [repairTick], which fence the key waits for or owes.
+func (v *voter) askForFence(now time.Time) {
+	e, request := v.engine, wire.FenceRequest{Above: v.wanted}
+	if v.wanted == 0 {
+		request = wire.FenceRequest{Above: v.fencing.Owed, Mark: markOf(v.notedStint.Number)}
 	}
-	g.fences[validator] = true
-	r := g.inForce()
-	return true, r.weigh(func(i int) bool { return g.fences[i] }) >= r.blocking
+	if newest := e.Newest(); request.Above == 0 || newest+requestLife < request.Above || !e.hasFormat4(newest) || now.Sub(v.asked) < repairTick {
+		return
+	}
+	v.asked = now
+	message := request.Append(nil)
+	for validator := range mesh.Peer(e.size()) {
+		if validator == e.network.Self() {
+			v.hearRequest(validator, message)
+		} else {
+			e.network.Send(validator, wire.FenceTopic, message)
+		}
+	}
+}
+
+func (v *voter) hearRequest(from mesh.Peer, message []byte) {
+	if request, err := wire.ParseFenceRequest(message); err == nil && int(from) < v.engine.size() {
+		v.requests.add(int(from), fenceRequest{request.Above, v.engine.Newest() + requestLife, request.Mark})
+	}
+}
+
+// remembers is false for a validator that may have lost the stint of a key which owes its fence: it has waited
+// for a fence of its own, and got that so long after its last answer that it may have been wiped in between.
+func (v *voter) remembers(validator int) bool {
+	owed := format.Height(v.owed.Load())
+	if owed == 0 || validator == v.self {
+		return true
+	}
+	kept, reliedOn := v.lastKeptBy(validator)
+	fence := v.engine.newestFences().Of(validator)
+	return !reliedOn || fence.Mark != 0 || fence.Height <= max(owed-blindHeights, kept)+1
+}
+
+// forgetful names the validators that may have lost the stint, if the rest are too few for every quorum to know of it.
+// The key then signs nothing until it has greeted them again, or has its fence.
+func (v *voter) forgetful() []string {
+	e := v.engine
+	names := e.inForce().namesBut(v.remembers)
+	if names == nil || e.inForce().hidesNoQuorum(func(i int) bool { return i == v.self || e.greeting.hasAnswered(i) && v.remembers(i) }) {
+		return nil
+	}
+	return names
 }

@@ -1,25 +1,27 @@
 package engine
 
 import (
-	"context"
-	"errors"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater.example/megablock/internal/base/durable"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
+	"tidewater.example/megablock/internal/consensus/certificate/comet"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/mesh"
 )
 
 func TestAFailBackIsNoticedAlthoughOnlyALiarHasMetBothMachines(t *testing.T) {
 	t.Parallel()
-	for _, f := range []failBack{{}, {unused: true}, {emptied: true}} {
-		if f.unreached, f.format3 = true, true; f.signsAgain(t) {
+	for _, f := range []failBack{{}, {unused: true}, {emptied: true}, {gone: true}} {
+		if f.unreached, f.fences = true, true; f.signsAgain(t) {
 			t.Errorf("%+v: it has signed there again", f)
 		}
 	}
@@ -31,16 +33,16 @@ func TestAFailBackIsNoticedAlthoughOnlyALiarHasMetBothMachines(t *testing.T) {
 // The first machine and its honest peer see just what they would if the spare had never run.
 func TestAFailBackIsNoticedByAValidatorThatWasNamedAsGone(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "a spare that is recovered without a validator leaves no trace there")
-	if (failBack{unreached: true, format3: true, gone: true}).signsAgain(t) {
+	bug := knownbug.Expect(t, "a spare that is recovered without a validator leaves no trace there until the chain has its fence")
+	if (failBack{unreached: true, fences: true, gone: true, unrecorded: true}).signsAgain(t) {
 		bug.Errorf("it has signed there again")
 	}
 }
 
-// inFencedArena has four validators decide some heights under format 3, and hands a test one of them.
+// inFencedArena has four validators decide some heights under format 4, and hands a test one of them.
 func inFencedArena(t *testing.T, validator int, test func(*testing.T, *arena, *seat)) {
 	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
-		a.useFormat3()
+		a.useFormat(genesis.Format4)
 		a.start(0, 1, 2, 3)
 		must.Get(a.seats[validator].Await(t.Context(), 5))
 		test(t, a, a.seats[validator])
@@ -53,7 +55,7 @@ func TestAKeyIsNotHeldBackByItsOwnFence(t *testing.T) {
 	inFencedArena(t, returning, func(t *testing.T, a *arena, s *seat) {
 		a.snub(silent, returning)
 		s.chain.unready.Store(true) // so that it has a memo, and has yet to sign
-		if a.reboot(returning); !a.within(time.Minute, s.voter.secured.Load) || a.seats[0].stints.fence(returning) == 0 {
+		if a.reboot(returning); !a.within(time.Minute, s.voter.secured.Load) || s.newestFences().Of(returning).Height == 0 {
 			t.Fatalf("the script has failed: %s", s.Status().Reason)
 		}
 		a.stop(returning, silent)
@@ -64,33 +66,82 @@ func TestAKeyIsNotHeldBackByItsOwnFence(t *testing.T) {
 	})
 }
 
-// It makes one up in its precommits, and in its answer.
+// It carries a request that nobody has made.
 func TestALiarCannotVoidAMemoWithAFence(t *testing.T) {
 	t.Parallel()
 	const restarted, liar = 1, 3
 	inFencedArena(t, restarted, func(t *testing.T, a *arena, s *seat) {
 		a.stop(restarted)
-		check(t, a.seats[liar].stints.raise(t.Context(), restarted, math.MaxInt64))
+		a.seats[liar].voter.requests.add(restarted, fenceRequest{above: 1, through: math.MaxInt64})
 		must.Get(a.seats[0].Await(t.Context(), 20))
 		a.stop(liar)
-		a.traitor(liar).Serve(wire.AskTopic, func(context.Context, mesh.Peer, []byte) ([]byte, error) {
-			return wire.Answer{Fence: 20}.Append(nil), nil
-		})
-		if a.start(restarted); !a.advancesWithin(witnessPatience) {
-			t.Error(s.Status().Reason)
+		a.traitor(liar)
+		if a.start(restarted); !a.advancesWithin(witnessPatience) || s.newestFences() != nil {
+			t.Errorf("it says %q, and the chain has the fences %v", s.Status().Reason, s.newestFences())
 		}
 	})
 }
 
-func TestStintsInTheEnginesDirectoryAreTakenOver(t *testing.T) {
+func TestAProposerCannotChooseTheFences(t *testing.T) {
 	t.Parallel()
-	config := Config{FS: vfs.NewMem(), Dir: "engine", SignerDir: "signer"}
-	earlier, _, err := durable.OpenRegister(config.FS, "engine/stints")
-	check(t, err)
-	check(t, errors.Join(earlier.Save(wire.AppendStints([]wire.Stint{{Number: 5}}, []byte{1})), earlier.Close()))
-	f := must.Get(openStintFile(config, 2))
-	if !f.hasMet(0) || f.hasMet(1) {
-		t.Errorf("it has read %v", f.heard)
-	}
-	check(t, f.register.Close())
+	const wiped, voter = 1, 0
+	inFencedArena(t, wiped, func(t *testing.T, a *arena, s *seat) {
+		a.stop(wiped)
+		s.fs = vfs.NewMem()
+		a.start(wiped)
+		a.awaitSecured(s)
+		a.stop(0, 1, 2, 3)
+		e := a.seats[voter].Engine
+		tip, turn := e.store.tip(), wire.Turn{Height: e.store.height() + 1}
+		proposer, held := e.proposers.of(turn), tip.Manifest.Fences
+		for name, fences := range map[string]format.Fences{
+			"": held, "none": nil, "another": held.With(format.Fence{Validator: 2, Height: turn.Height}),
+			"a later one": held.With(format.Fence{Validator: wiped, Height: turn.Height}),
+		} {
+			m := &format.Manifest{Height: turn.Height, Draw: e.roster().order.Draw(tip.Manifest, certificatetest.Key(proposer)), Fences: fences}
+			m.Root = m.CombinedRoot()
+			judge := &session{Engine: e, seated: e.roster()}
+			err := judge.checkManifest(Round{Height: turn.Height, Proposer: mesh.Peer(proposer)}, m.Encode(), must.Get(comet.Decode(tip.Bytes)).Commit)
+			if (err == nil) != (name == "") {
+				t.Errorf("%q: %v", name, err)
+			}
+		}
+	})
+}
+
+// The liar's slot comes just before that of the wiped validator, and it asks for a fence at every height.
+func TestALiarsRequestsKeepNoKeyFromItsFence(t *testing.T) {
+	t.Parallel()
+	const liar, wiped = 0, 1
+	inFencedArena(t, wiped, func(t *testing.T, a *arena, s *seat) {
+		a.stop(wiped)
+		s.fs = vfs.NewMem()
+		a.start(wiped)
+		if !a.within(3*time.Second, func() bool {
+			request := wire.FenceRequest{Above: a.seats[liar].Newest() + 1}
+			a.seats[liar].voter.hearRequest(liar, request.Append(nil))
+			a.seats[liar].plug.Send(2, wire.FenceTopic, request.Append(nil))
+			return s.Status().Voting
+		}) || s.newestFences().Of(liar).Height == 0 {
+			t.Errorf("it says %q, and the chain has the fences %v", s.Status().Reason, s.newestFences())
+		}
+	})
+}
+
+func TestEveryKeyGetsItsFenceAfterABlackout(t *testing.T) {
+	t.Parallel()
+	all := []int{0, 1, 2, 3, 4, 5, 6}
+	inArena(t, 0, slices.Repeat([]int64{1}, len(all)), func(t *testing.T, a *arena) {
+		a.useFormat(genesis.Format4)
+		a.start(all...)
+		must.Get(a.seats[0].Await(t.Context(), 5))
+		a.reboot(all...)
+		if !a.decidesWithin(3*time.Second, 20, all...) || len(a.seats[0].newestFences()) != len(all) {
+			t.Fatalf("at height %d the chain has the fences %v", a.seats[0].Newest(), a.seats[0].newestFences())
+		}
+		a.stop(all...)
+		if a.start(all[:5]...); !a.advancesWithin(2 * time.Second) {
+			t.Errorf("a restart counts as a reboot: %s", a.seats[0].Status().Reason)
+		}
+	})
 }

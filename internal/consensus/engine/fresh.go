@@ -27,14 +27,9 @@ import (
 var errNoValidBlock = errors.New("this validator has no valid block of its newest height")
 
 // showValid answers a call on [wire.ValidTopic].
-func (r *responder) showValid(ctx context.Context, from mesh.Peer, request []byte) ([]byte, error) {
+func (r *responder) showValid(_ context.Context, from mesh.Peer, _ []byte) ([]byte, error) {
 	if !r.allow(from) {
 		return nil, errTooManyAsks
-	}
-	if fence, err := wire.ParseTurn(request); err == nil && r.stints != nil && int(from) < r.size() {
-		if err := r.stints.raise(ctx, int(from), min(fence.Height, r.Newest())); err != nil {
-			return nil, err
-		}
 	}
 	valid := r.inbox.valid(r.store.height())
 	if valid == nil {
@@ -49,7 +44,7 @@ func (r *repair) wantsFresh() bool {
 		return false
 	}
 	newest := r.Newest()
-	return newest > 0 && !r.hasFresh() && !r.greeting.isVouched() &&
+	return newest > 0 && r.greeting.freshHeight() == 0 && !r.greeting.isVouched() &&
 		r.signedSinceStart(newest-1, func(int) bool { return true })
 }
 
@@ -61,43 +56,27 @@ func (r *repair) signedSinceStart(height format.Height, signed func(validator in
 
 // askFresh asks a validator for a fresh block, if one is wanted. One that fails the checks is blamed on nobody: it may be of an era that the book lacks.
 func (r *repair) askFresh(ctx context.Context, validator int) {
-	// Once it has one, it names its fence. Should the key come in otherwise, it still signs only above that.
-	var request []byte
-	if fresh, _ := r.greeting.freshHeight(); fresh > 0 {
-		request = wire.Turn{Height: min(fresh+blindHeights, r.store.height())}.Append(nil)
-	}
 	if !r.wantsFresh() {
 		return
 	}
-	reply, err := r.network.Call(ctx, mesh.Peer(validator), wire.ValidTopic, request)
+	reply, err := r.network.Call(ctx, mesh.Peer(validator), wire.ValidTopic, nil)
 	if err != nil {
 		return
 	}
-	valid, err := codec.Parse(reply, wire.ReadValid)
-	if err != nil {
-		return
-	}
-	if commit := r.freshCommit(valid); commit != nil {
-		whose, fence := r.fenceIn(commit)
-		if whose != r.voter.self {
-			fence = 0
-		}
-		r.greeting.hearOfFresh(valid.Turn().Height, fence)
+	if valid, err := codec.Parse(reply, wire.ReadValid); err == nil && r.isFresh(valid) {
+		r.greeting.hearOfFresh(valid.Turn().Height)
 	}
 }
 
-// freshCommit returns the precommits in a block if it is fresh, or nil. It checks the polka, whose honest voters have checked those.
-func (r *repair) freshCommit(valid *wire.Valid) *types.Commit {
+// isFresh checks the polka of a block, whose honest voters have checked the precommits in it.
+func (r *repair) isFresh(valid *wire.Valid) bool {
 	var block cmtproto.Block
 	if _, err := r.checkValid(valid); err != nil || block.Unmarshal(valid.Content) != nil {
-		return nil
+		return false
 	}
 	below := valid.Turn().Height - 1
 	commit, err := types.CommitFromProto(block.LastCommit)
-	if err != nil || !r.signedSinceStart(below, func(validator int) bool { return r.at(below).precommitIn(commit, validator) != nil }) {
-		return nil
-	}
-	return commit
+	return err == nil && r.signedSinceStart(below, func(validator int) bool { return r.at(below).precommitIn(commit, validator) != nil })
 }
 
 // precommitIn returns a validator's precommit for the block of a commit, or nil.
@@ -108,14 +87,8 @@ func (r *roster) precommitIn(commit *types.Commit, validator int) *types.CommitS
 	return nil
 }
 
-// hasFresh reports whether a fresh block has been seen, and where the format has fences, a later one with this key's.
-func (e *Engine) hasFresh() bool {
-	height, fenced := e.greeting.freshHeight()
-	return height > 0 && (fenced || !e.hasFormat3(e.Newest()))
-}
-
-// passedFresh reports whether the key [Engine.hasFresh], and the height of the first is decided.
+// passedFresh reports whether a fresh block has been seen, and its height is decided.
 func (e *Engine) passedFresh() bool {
-	height, _ := e.greeting.freshHeight()
-	return height > 0 && e.hasFresh() && e.Newest() >= height
+	height := e.greeting.freshHeight()
+	return height > 0 && e.Newest() >= height
 }

@@ -107,9 +107,10 @@ func (v *voter) heardSince(since signer.Position) func(validator int) bool {
 // only after [witnessPatience], since they may yet show more.
 func (v *voter) dispel() error {
 	e := v.engine
-	// A validator that helps the chain along and never answers must not keep this one out.
-	if e.byKnownRosters(e.passedFresh) {
-		e.greeting.limitWitnesses(e.Newest() + blindHeights)
+	if through, ready := v.sitOut(func() bool { return false }); ready {
+		if e.greeting.limitWitnesses(through); !v.doubts() {
+			return nil
+		}
 	}
 	// A key that is a quorum by itself may have decided any number of heights unseen, so no recovery could guard it.
 	if e.inForce().power(v.self) >= e.inForce().quorum && e.greeting.allTestified() {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
@@ -103,7 +104,7 @@ func TestANeededClockThatHasMissedAHaltRefusesNoHeader(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	const halt = 10 * time.Minute
 	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
-		a.useFormat3()
+		a.useFormat(genesis.Format3)
 		a.start(0, 1, 2, 3)
 		time.Sleep(2 * time.Second)
 		a.stop(2, 3)

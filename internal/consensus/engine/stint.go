@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"crypto/ed25519"
 	"slices"
 	"sync"
@@ -10,11 +11,11 @@ import (
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 )
 
-// This file notices that the key has run on another machine, which neither the record nor the [Memo] can show.
+// This file notices that the key has run on another machine which has no fence in the chain: see fence.go.
 //
-// A stint lasts as long as a memo. Each greeting names it, and a peer saves it before it answers. A key signs only
-// once a quorum has answered, so the quorums of a spare and of the machine that comes back share a validator,
-// which shows the later stint. The memo then proves nothing, and the start is like the first after a reboot.
+// A stint lasts as long as a memo. Each greeting names it, and so does each answer, and the other side saves it before
+// that counts. A key signs only once a quorum has answered, so the quorums of a spare and of the machine that comes back
+// share a validator, which shows the later stint. The memo then proves nothing, and the start is like the first after a reboot.
 
 // A stint is what a memo holds of one.
 type stint struct {
@@ -35,15 +36,24 @@ type ownStint struct {
 	stint
 	signed wire.Stint
 	by     ed25519.PrivateKey
-	told   map[int]wire.Stint // by validator: that of the last greeting which it has answered
-	// answeredIn is, by validator, the number of its own stint at that answer: see hearsay.go.
-	answeredIn map[int]uint64
+	told   map[int]wire.Stint    // by validator: that of the last greeting which it has answered
+	kept   map[int]format.Height // by validator: the tip when that greeting left, unless the stint is of an earlier run
 }
 
 func (o *ownStint) get() stint {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.stint
+}
+
+// lastKeptBy returns a height that was decided before a validator last showed that it has the stint. A recovery has
+// not relied on one that never did, or that was named as gone. Of a recovery before a restart neither is known.
+func (v *voter) lastKeptBy(validator int) (decided format.Height, reliedOn bool) {
+	o := &v.stint
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	decided, answered := o.kept[validator]
+	return decided, answered || o.stint == v.recalled
 }
 
 // signedStint returns what a greeting names. It is signed, so that no peer can make one up.
@@ -66,6 +76,27 @@ func (v *voter) owesStint(validator int) bool {
 	return v.stint.told[validator] != now
 }
 
+// saveStint returns once the stint of a peer's machine, which may be nil, would survive a power loss.
+func (v *voter) saveStint(ctx context.Context, validator int, machine *wire.Machine) (err error) {
+	if machine != nil {
+		_, err = v.engine.stints.exchange(ctx, validator, machine.Stint)
+	}
+	return err
+}
+
+// count lets the answer to a greeting count, unless the stint that it named has ended. It takes the tip at the time of the ask.
+func (v *voter) count(validator int, named wire.Stint, tip format.Height, answer func()) {
+	o := &v.stint
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.told[validator] = named; named.Number == o.Number {
+		if o.stint != v.recalled && !slices.Contains(v.gone, validator) {
+			o.kept[validator] = tip
+		}
+		answer()
+	}
+}
+
 // hearStints takes those that a peer shows, before its answer counts.
 func (v *voter) hearStints(shown []wire.Stint) {
 	e, o := v.engine, &v.stint
@@ -73,7 +104,9 @@ func (v *voter) hearStints(shown []wire.Stint) {
 	defer o.mu.Unlock()
 	for _, s := range shown {
 		signedBy := func(key format.Address) bool { return ed25519.Verify(key[:], s.SignBytes(e.chainID), s.Signature[:]) }
-		if s.Number > o.Since && s.Number != o.Number && slices.ContainsFunc(v.nodeKeys(), signedBy) {
+		// A run that may yet recover must not share its mark with a machine that may still owe its fence.
+		alike := markOf(s.Number) == markOf(o.Number) && (v.signer.Record().Lost || v.doubts())
+		if (s.Number > o.Since || alike) && s.Number != o.Number && slices.ContainsFunc(v.nodeKeys(), signedBy) {
 			v.voidMemo(s.Number)
 		}
 	}
@@ -88,13 +121,18 @@ func (v *voter) voidMemo(other uint64) {
 	v.wake.Ring()
 }
 
-// awaitsStints reports whether the key is a quorum by itself, and so must ask its peers although it needs none. It waits
-// for over half of the power that has ever greeted this machine, but only for [witnessPatience], since they may all be dead.
-func (e *Engine) awaitsStints() bool {
+// awaitedByQuorumKey names the validators for which a key that is a quorum by itself waits, although it needs no votes of theirs:
+// only they can show that it has run on another machine. It must hear over half of the power that has ever greeted this
+// machine. No timer ends that wait, since after a fail-back such a key would fork the chain alone. Its operator can name them as gone.
+func (e *Engine) awaitedByQuorumKey() []string {
 	r := e.vouching()
-	if e.stints == nil || r.power(e.voter.self) < r.quorum || e.greeting.sinceLastJoined() >= e.greeting.patience {
-		return false
+	if e.voter == nil || r.power(e.voter.self) < r.quorum || e.greeting.allTestified() {
+		return nil
 	}
-	met := r.weigh(e.stints.hasMet)
-	return met > 0 && !e.greeting.allTestified() && 2*r.weigh(e.greeting.hasAnswered) <= met
+	gone := e.voter.signer.Record().Gone
+	met := func(validator int) bool { return e.stints.hasMet(validator) && !slices.Contains(gone, validator) }
+	if 2*r.weigh(e.greeting.hasAnswered) > r.weigh(met) {
+		return nil
+	}
+	return r.namesBut(func(validator int) bool { return !met(validator) || e.greeting.hasAnswered(validator) })
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
@@ -22,12 +23,13 @@ import (
 // A failBack has a validator move to a spare machine, which casts a vote that reaches nobody. Then the
 // first machine starts again, with its disk and its memo, and reaches only a liar and one honest validator.
 type failBack struct {
-	skew      time.Duration // of the spare's clock
-	unused    bool          // the first machine has never run
-	unreached bool          // the spare never reaches that honest validator
-	format3   bool
-	emptied   bool // that validator loses the engine's directory before the first machine starts
-	gone      bool // the spare's operator recovers it, and names that validator as gone
+	skew       time.Duration // of the spare's clock
+	unused     bool          // the first machine has never run
+	unreached  bool          // the spare never reaches that honest validator
+	fences     bool
+	unrecorded bool // the chain has yet to record the spare's fence
+	emptied    bool // that validator loses the engine's directory before the first machine starts
+	gone       bool // the spare's operator recovers it, and names that validator as gone
 }
 
 // hasPrevoted returns whether its last prevote is in the first round of a height.
@@ -41,11 +43,12 @@ func (f failBack) signsAgain(t *testing.T) (again bool) {
 	const honest, victim, absent, liar = 0, 1, 2, 3
 	const last format.Height = 30
 	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
-		if f.format3 {
-			a.useFormat3()
+		if f.fences {
+			a.useFormat(genesis.Format4)
 		}
 		first, spare := a.seats[victim], &seat{fs: vfs.NewMem(), chain: &fakeChain{self: victim}}
 		var healed atomic.Bool
+		a.mute = func(_ int, topic mesh.Topic) bool { return f.unrecorded && topic == wire.FenceTopic && !healed.Load() }
 		a.withhold = func(_, _ int, s signer.Statement) bool { return s.Height == last && !healed.Load() }
 		if a.start(honest, absent, liar); !f.unused {
 			a.start(victim)
@@ -153,7 +156,7 @@ func TestAKeyThatIsAQuorumByItselfAsksItsPeersAfterAFailBack(t *testing.T) {
 		}
 		a.setCut(func(from, _ int) bool { return from == 0 })
 		a.moveTo(0, first)
-		time.Sleep(witnessPatience / 2)
+		time.Sleep(4 * witnessPatience)
 		a.setCut(nil)
 		if !a.within(time.Second, func() bool { return strings.Contains(first.Status().Reason, "recover-signer") }) {
 			t.Errorf("once its peers have shown the spare's votes, it says: %s", first.Status().Reason)
@@ -168,8 +171,14 @@ func TestAKeyThatIsAQuorumByItselfAsksItsPeersAfterAFailBack(t *testing.T) {
 			t.Error("a restart waits for one dead peer of three")
 		}
 		a.stop(0, 2, 3)
-		if a.start(0); !a.advancesWithin(witnessPatience + 2*time.Second) {
-			t.Error("alone, it does not go on")
+		a.start(0)
+		if a.advancesWithin(time.Hour) || !strings.Contains(first.Status().Reason, "'megablock recover-signer --gone ") {
+			t.Errorf("alone, it goes on or says: %s", first.Status().Reason)
+		}
+		a.stop(0)
+		check(t, signer.Recover(first.fs, "signer", []int{1, 2, 3}))
+		if a.start(0); !a.advancesWithin(2*time.Second) || len(a.twice) > 0 {
+			t.Errorf("once its peers are named as gone, it says %q, or has signed %d times again", first.Status().Reason, len(a.twice))
 		}
 	})
 }

@@ -22,4 +22,7 @@ Stints left a spare that comes in by a fresh block, and one whose peers then los
 Its author saw that the fence left this, and showed it with seven engines in fake time. Answers now [pass on all stints](../../decisions/stints.md#hearsay).
 `TestAFailBackIsNoticedAfterItsOnlyWitnessHasBeenWiped` fails without that, and `TestAFailBackIsNoticedAfterAWitnessHasBeenWipedAmidTheGreeting` also if no answer is taken back.
 
-**Still open.** `TestAFailBackIsNoticedAfterItsWitnessHasComeBackByAFreshBlock` is expected to fail. So is `TestAFailBackIsNoticedByAValidatorThatWasNamedAsGone`, which is a limit.
+## A witness that came back by a fresh block
+
+Hearsay left that, and format 4 ends it: [the chain remembers](../../decisions/fences-in-the-chain.md). `TestAFailBackIsNoticedAfterItsWitnessHasComeBackByAFreshBlock` and `TestAFailBackIsNoticedAlthoughNoPeerRemembersTheSpare` pass.
+`TestAFailBackIsNoticedByAValidatorThatWasNamedAsGone` is still expected to fail, and is a limit.

@@ -65,7 +65,7 @@ func FuzzProposal(f *testing.F) {
 func FuzzTurn(f *testing.F) { fuzz(f, Turn{Height: 3, Round: 1}, ParseTurn, func(*testing.T, Turn) {}) }
 
 func FuzzAsk(f *testing.F) {
-	ask := Ask{Turn: Turn{Height: 3}, ValidRound: -1, Proposal: block, Stint: Stint{Number: 5}}
+	ask := Ask{Turn: Turn{Height: 3}, ValidRound: -1, Proposal: block, Stint: &Stint{Number: 5}}
 	ask.Prevotes.Add(17)
 	fuzz(f, ask, ParseAsk, func(_ *testing.T, a Ask) { a.Prevotes.Has(format.MaxValidators - 1) })
 }
@@ -80,7 +80,7 @@ func FuzzAnswer(f *testing.F) {
 		Proposal:     proposal,
 		Witnessed:    &vote,
 		Stints:       []Stint{{Number: 5}},
-		Fence:        7,
+		Machine:      &Machine{Stint: Stint{Number: 6}},
 	}
 	fuzz(f, answer, ParseAnswer, func(t *testing.T, a Answer) {
 		if a.Valid != nil {
@@ -93,6 +93,10 @@ func FuzzAnswer(f *testing.F) {
 			SignBytes("chain", *a.Witnessed)
 		}
 	})
+}
+
+func FuzzFenceRequest(f *testing.F) {
+	fuzz(f, FenceRequest{Above: 9, Mark: 7}, ParseFenceRequest, func(*testing.T, FenceRequest) {})
 }
 
 func FuzzPresent(f *testing.F) {

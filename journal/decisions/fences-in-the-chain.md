@@ -1,0 +1,52 @@
+# The chain remembers that a key has moved
+
+**The problem.** A validator that failed back from a spare could sign twice. [Stints, fences that peers saved, and hearsay](stints.md) each closed a part, and each left a smaller hole, because all three rest on what peers remember and any peer may be wiped.
+`TestAFailBackIsNoticedAfterItsWitnessHasComeBackByAFreshBlock` showed the last one, and two more had been argued.
+
+**The choice.** From format 4 the manifest lists each validator's fence. [The design](../../docs/design/rejoining.md) has the rules. `hearsay.go`, the fences in answers and on peers' disks, and the sync before a prevote that raised one are gone.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| Where the table lies | Under the node's root | The root is computed while the block below is still voted on, before its precommits exist. And the engine holds certificates long before execution reaches them. |
+| | **At the end of the manifest, filled in by the engine like the draw** | As well certified. An empty table is left out, so old manifests keep their bytes. About 5 bytes for each validator that has ever rebooted. |
+| How a request travels | Signed, in the manifest | A validator that every quorum needs can vote only for blocks without it. |
+| | In the precommits' times, for the slot whose turn the height is | As under format 3. A wiped validator would sit out up to 100 heights among 100. |
+| | **The same, for the first waiting slot from that one on** | One waiting key gets its fence at the first height that it may. The worst case is unchanged. |
+| A key that the chain needs | Waits too | The chain halts for good. |
+| | **Signs, and owes its fence** | Stints guard it for those few heights. |
+
+**Cost.** A wiped validator sits out four heights above the newest that it finds, where it sat out two. A second fault in those halts a chain that needs it, until its operator acts. After a blackout, n validators get their fences over n heights, while all vote.
+
+## What went wrong on the way
+
+- **A recovered key took a spare's fence for its own.** The first draft let it accept any fence above the height at which it had found the chain. The model showed a laggard and a liar making it current below the fence of a spare that had waited, and so had met few peers.
+  `TestAKeyThatOwesItsFenceDoesNotTakeThatOfASpare`.
+- **Then it took its own for a spare's.** If it was restarted while it owed its fence, and the fence was decided meanwhile, the start counted as a reboot. Seed 750000594 of that draft halted so beside a silent quarter.
+  A fence now has a mark: zero for a key that waited, and otherwise the stint's number modulo 243, which is what the precommit's digits have room for. A run that learns of another stint with its own mark takes a new number.
+- **And it took for a spare's the fence that it had asked to wait for,** just before it recovered after all (seed 750001009 of that draft). A run that has not been restarted now accepts that one too.
+- **A wiped peer could come back before the owed fence,** and then tell the first machine that there had been no spare. The recovered key sees that peer's fence, and now pauses until it has greeted it again.
+  A draft paused for every fence, and needed more in each request so as not to stall after a blackout. With marks, only a fence that was waited for counts.
+- **A faulty validator that had been named as gone paused a recovered key for good,** by asking for a fence and falling silent (seed 750000028 of that draft). Only peers that the recovery relied on count now. One that answers first and then does so can still call for the operator, as it could by staying silent from the start.
+- **That pause was not enough after a restart.** The model stopped the spare while it owed its fence, let the first machine sign on the word of the wiped peer, and started the spare again. It now drops its memo there.
+- **Dropping the memo with a missing `signer/stints.*` hid a rollback** to before the first start, which only the memo could show. The record is now checked against it first.
+
+## What is left
+
+- **An owed fence, and peers that are wiped and recovered at that very height.** The first machine, those peers and the faulty are then over half of the power, which no recovery tolerates. `spec/stints.pml` shows it with `FORGETFUL`.
+  Hearsay covered a part of this. It was not kept for that, since the peers' own recoveries are unsafe there anyway.
+- **An owed fence after `--gone`.** The limit is narrower than it was: once the chain has the fence, no witness is needed.
+- **An owed fence, a spare whose clock is behind the first machine's boot, and no peer left that has met that machine.** The spare's stint is then the lower. Likewise, one in 243 such spares has the first machine's mark. Neither was staged.
+
+## Before format 4
+
+**A chain that has not passed format 4 has only stints in this release, which is less than ee4f8228 gave it under format 3.** That release's fences and hearsay needed code in every answer and every prevote, and served only until a vote that every network is asked to pass.
+There a fail-back is noticed if some honest validator that the first machine hears has met the spare and has not lost `signer/` since. It can sign twice if the spare came in by a fresh block and the first machine hears only liars and validators that never met it,
+or if those that met it were wiped. `TestAFailBackIsNoticedAlthoughOnlyALiarHasMetBothMachines` still shows the former. A key that came in under this release before format 4 owes its fence, and gets it when the format starts.
+One that came in under an earlier release has none. So pass format 4 soon after the upgrade, and remove `signer/` on any machine that was left behind before it.
+
+## A key that is a quorum by itself
+
+It waited 15 s for its peers, and then signed. A timer must not permit a signature, least of all one that forks the chain alone. It now waits until they answer or its operator names them as gone.
+The price is an operator at each start of such a validator while over half of its peers' power is dead. A machine that has never met a peer does not wait, so that such a network can be launched.
