@@ -15,6 +15,7 @@ function flatten(fields, values, prefix = '', around = () => {}) {
   const find = name => flat.find(f => f.name === prefix + name)?.value ?? around(name);
   for (const field of fields) {
     const value = values.shift();
+    if (value === undefined && field.since && !prefix) continue;
     if (value === undefined || !fits(field, value)) return undefined;
     flat.push({...field, name: prefix + field.name, value, unitOf: () => field.unit_of && find(field.unit_of)});
     for (let i = 0; field.type === 'list' && field.of?.length > 0 && i < value; i++) {
