@@ -19,8 +19,9 @@ import (
 const (
 	// A node whose applications leap skips a replay that would last longer than leapTime.
 	leapTime = snapshotTime / 20
-	// An application that trails its own node leaps if that skips over trailBytes. That is 3 s of Tidewater's traffic.
-	trailBytes = 16 << 20
+	// An application that trails its own node leaps if that saves over trailTime at the pace that it has shown for leapTime,
+	// or skips over trailBytes, which are as many seconds of Tidewater's traffic.
+	trailTime, trailBytes = 3 * time.Second, 16 << 20
 	// Many peers share the pages, so that none has a whole merge to do. But pages can be checked only together.
 	// So if they are false, leapPeers are each asked for all of them, before a snapshot is tried.
 	leapPeers = 3
@@ -124,7 +125,7 @@ func (s *Source) trailTarget(part format.Part, info protocol.Info) format.Height
 		return 0
 	}
 	// What lies beyond the target must be run either way. Where heights are large, it would make each leap the reason for the next.
-	if !s.worthALeap(info.Height, target) {
+	if !s.worthALeap(part, info.Height, target) {
 		return 0
 	}
 	// Unless its root has lately moved it may have been down everywhere, and then nobody is ahead.
@@ -152,7 +153,7 @@ func (i importer) leap(ctx context.Context, info protocol.Info, early *takeoff) 
 	}
 	for version == 0 {
 		if version, err = i.fetchWrites(ctx, info); errors.Is(err, errDeclined) {
-			if i.height = s.halfway(info.Height, i.height); i.height == 0 {
+			if i.height = s.halfway(i.part, info.Height, i.height); i.height == 0 {
 				return 0, nil
 			}
 		} else if version == 0 {
@@ -173,16 +174,19 @@ func (i importer) leap(ctx context.Context, info protocol.Info, early *takeoff) 
 
 // halfway returns the target that follows one whose writes may be too many for their pages, or zero. Without such parts
 // a state whose import takes longer than one leap covers would be followed only by the next import.
-func (s *Source) halfway(from, to format.Height) format.Height {
+func (s *Source) halfway(part format.Part, from, to format.Height) format.Height {
 	middle := (from + to) / 2
-	if from < s.history.Base() || !s.worthALeap(from, middle) {
+	if from < s.history.Base() || !s.worthALeap(part, from, middle) {
 		return 0
 	}
 	return middle
 }
 
-// worthALeap reports whether the heights between two that history has are so much work.
-func (s *Source) worthALeap(from, to format.Height) bool {
+// worthALeap reports whether the heights between two that history has are so much work for an application.
+func (s *Source) worthALeap(part format.Part, from, to format.Height) bool {
+	if s.pace(part).timeFor(to-from, leapTime) > trailTime {
+		return true
+	}
 	trail, trailErr := s.history.Volume(from)
 	beyond, beyondErr := s.history.Volume(to)
 	return trailErr == nil && beyondErr == nil && trail-beyond > trailBytes/int64(max(s.config.Scale, 1))

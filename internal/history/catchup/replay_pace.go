@@ -6,23 +6,42 @@ import (
 	"tidewater.example/megablock/format"
 )
 
-// paceAfter is how long a replay runs before its pace counts. A longer pause is an outage, and no part of it.
+// paceAfter is how long a replay runs before its pace is ground for a snapshot. A height that takes longer is an outage, and no part of it.
 const paceAfter = snapshotTime / 2
 
-// A replayPace measures one application's replay.
+// A replayPace measures what running a height really costs one application. Bytes do not tell, since a short call can take any time.
 type replayPace struct {
 	began, last  time.Time
 	from, height format.Height
+	node         format.Height // that the node had at the last note
 }
 
-// note is told where the application is. It returns what a height has taken, or zero if that is not yet known.
-func (p *replayPace) note(height format.Height, now time.Time) time.Duration {
-	if now.Sub(p.last) > paceAfter || height < p.height {
+// note is told where the application is, and where its node is. One that has run out of heights since the last note may have been idle.
+func (p *replayPace) note(height, node format.Height, now time.Time) {
+	if height < p.height || height >= p.node || now.Sub(p.last)/time.Duration(max(height-p.height, 1)) > paceAfter {
 		p.began, p.from = now, height
 	}
-	p.last, p.height = now, height
-	if spent := now.Sub(p.began); spent >= paceAfter && height > p.from {
-		return spent / time.Duration(height-p.from)
+	p.last, p.height, p.node = now, height, node
+}
+
+// timeFor returns how long so many heights would take, or zero if the replay has not been timed for the least time.
+func (p *replayPace) timeFor(heights format.Height, least time.Duration) time.Duration {
+	if spent := p.last.Sub(p.began); spent >= least && p.height > p.from {
+		return spent / time.Duration(p.height-p.from) * time.Duration(heights)
 	}
 	return 0
+}
+
+// pace returns how an application's replay has gone so far.
+func (s *Source) pace(part format.Part) *replayPace {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return new(s.paces[part])
+}
+
+func (s *Source) notePace(part format.Part, height format.Height) {
+	last, _ := s.history.Last()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.paces[part].note(height, last, time.Now())
 }

@@ -14,7 +14,8 @@ func TestAReplayIsJudgedByThePaceThatItHasShown(t *testing.T) {
 	run := func(heights int, each time.Duration) (perHeight time.Duration) {
 		for range heights {
 			now, height = now.Add(each), height+1
-			perHeight = pace.note(height, now)
+			pace.note(height, height+1000, now)
+			perHeight = pace.timeFor(1, paceAfter)
 		}
 		return perHeight
 	}
@@ -24,6 +25,31 @@ func TestAReplayIsJudgedByThePaceThatItHasShown(t *testing.T) {
 	}
 	if got := run(1, time.Hour); got != 0 {
 		t.Errorf("after an outage a height is taken to need %v", got)
+	}
+}
+
+func TestTimeInWhichACopyMayHaveBeenIdleIsNoPartOfItsPace(t *testing.T) {
+	var pace replayPace
+	now := time.Unix(0, 0)
+	pace.note(100, 110, now)
+	if pace.note(200, 210, now.Add(time.Minute)); pace.timeFor(10, leapTime) != 0 {
+		t.Errorf("ten heights are taken to need %v", pace.timeFor(10, leapTime))
+	}
+}
+
+// The heights have next to no bytes. The copy has taken 16 s from one checkpoint to the next, or a quarter of a second.
+func TestACopyLeapsOverHeightsThatAreSmallButSlowToRun(t *testing.T) {
+	t.Parallel()
+	for each, leaps := range map[time.Duration]bool{4 * time.Second: true, 60 * time.Millisecond: false} {
+		n, app := startLeftBehind(t, true, 0)
+		o := n.nodes[0]
+		n.follow(o)
+		o.mu.Lock()
+		o.paces[0].note(leftAt-4, n.chain.Height(), time.Now().Add(-4*each))
+		o.mu.Unlock()
+		if restored, err := o.RestoreApplication(n.ctx, 0, app, leftAt); restored != leaps || err != nil {
+			t.Errorf("at %v a height it has leapt: %v, %v", each, restored, err)
+		}
 	}
 }
 
@@ -38,10 +64,10 @@ func TestACopyThatLosesGroundWithinAWindowIsOfferedASnapshot(t *testing.T) {
 	o.mu.Lock()
 	o.paces[0] = replayPace{began: now.Add(-time.Hour), last: now.Add(time.Hour), from: height - 1, height: height} // an hour for a height
 	o.mu.Unlock()
-	if saved := o.replayToSave(0, height, true); saved <= snapshotTime {
+	if saved := o.replayToSave(0, height); saved <= snapshotTime {
 		bug.Errorf("a snapshot is taken to save %v", saved)
 	}
-	if saved := o.replayToSave(0, height-1, false); saved == 0 {
+	if saved := o.replayToSave(0, height-1); saved == 0 {
 		t.Error("beyond a window nothing is judged either")
 	}
 }
