@@ -61,7 +61,7 @@ const MaxAccounts = 500_000_000
 func Genesis(accounts int) []genesis.Application {
 	var sections []genesis.Application
 	for _, name := range Names() {
-		section := genesis.Application{Name: name}
+		section := newSection(name)
 		switch name {
 		case ledger.App.Name:
 			section.Issues = Assets()
@@ -75,6 +75,18 @@ func Genesis(accounts int) []genesis.Application {
 		sections = append(sections, section)
 	}
 	return sections
+}
+
+// accountGrowth is the max_growth of the applications that keep a record for each account. It is room for 190 million
+// new accounts, which take 13 GB of a validator's disk and 1.1 GB of its memory in each of them.
+const accountGrowth = 32 << 30
+
+// newSection returns an application's section of a genesis, without its money and its config.
+func newSection(name string) genesis.Application {
+	if name == ledger.App.Name || name == exchange.App.Name || name == lending.App.Name {
+		return genesis.Application{Name: name, MaxGrowth: accountGrowth}
+	}
+	return genesis.Application{Name: name}
 }
 
 func byName(amounts asset.Amounts) map[string]uint64 {

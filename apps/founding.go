@@ -32,7 +32,7 @@ func Found(assets []ledger.Asset, maxTip uint64) ([]genesis.Application, error) 
 	var sections []genesis.Application
 	for _, name := range Names() {
 		var err error
-		section := genesis.Application{Name: name}
+		section := newSection(name)
 		switch {
 		case name == ledger.App.Name:
 			section.Issues = issues

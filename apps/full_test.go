@@ -1,18 +1,31 @@
 package apps_test
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/appkit/appkittest"
 	"tidewater.example/megablock/apps"
+	"tidewater.example/megablock/apps/ledger"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
+
+func TestANewNetworkHasRoomForAHundredMillionAccounts(t *testing.T) {
+	const accountBytes = appkit.RecordOverhead + 64
+	founded := must.Get(apps.Found([]ledger.Asset{{Name: "EUR", Issuer: format.Address{1}}}, 0))
+	for _, section := range slices.Concat(apps.Genesis(1), founded) {
+		if perAccount := slices.Contains([]string{"ledger", "exchange", "lending"}, section.Name); perAccount && section.MaxGrowth < 100e6*accountBytes {
+			t.Errorf("%s may grow by %d bytes", section.Name, section.MaxGrowth)
+		}
+	}
+}
 
 // Otherwise a network of many accounts would start with less room than its genesis says, or none.
 func TestTheFirstStateTakesLittleOfTheRoomToGrow(t *testing.T) {
@@ -23,10 +36,11 @@ func TestTheFirstStateTakesLittleOfTheRoomToGrow(t *testing.T) {
 	}
 	g := &genesis.Genesis{Network: "test", Time: appkittest.Start, Applications: apps.Genesis(count)}
 	g.BlockInterval.Duration = genesis.DefaultBlockInterval
-	for _, app := range apps.All() {
+	for part, app := range apps.All() {
+		growth := cmp.Or(g.Applications[part].MaxGrowth, genesis.DefaultMaxGrowth)
 		host := must.Get(appkit.Open(app, appkit.Options{Genesis: g, Accounts: accounts}))
 		usage := must.Get(host.Info(t.Context())).Usage
-		if room := usage.Limit - usage.Bytes; room < genesis.DefaultMaxGrowth-300_000 || room > genesis.DefaultMaxGrowth+64*count {
+		if room := usage.Limit - usage.Bytes; room < growth-300_000 || room > growth+64*count {
 			t.Errorf("%s starts with %d bytes of %d", app.Name, usage.Bytes, usage.Limit)
 		}
 		must.Get(0, host.Close())
