@@ -36,7 +36,7 @@ func TestAPreparedTransactionShowsItsAmountsWithTheirDecimals(t *testing.T) {
 }
 
 func TestAPreparerKeepsTheSchemasThatItsHomeSignsBy(t *testing.T) {
-	d, file := newDeskOf(t, 1), t.TempDir()+"/deal.json"
+	d, file := newestDesk(t), t.TempDir()+"/deal.json"
 	d.want(0, "", pay+"--reference 1 --prepare "+file+" notes write a b")
 	d.want(0, "by the schema that this home has last fetched", "sign "+file)
 }
