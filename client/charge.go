@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -80,6 +81,9 @@ var ErrChargeUnknown = errors.New("the receipt does not show whether or at what 
 // Charge returns the credit that was taken for the signing of a transaction that has this receipt: from its sender, or
 // if that had too little, from the public quota. It follows from proven charters and the receipt, and has the rows of [RowsNeeded] if [Client.ShowsRows].
 func (c *Client) Charge(ctx context.Context, receipt *Receipt, t Transaction, o ReadOptions) (uint64, error) {
+	if t.IsKeyed() && t.NotBefore == 0 {
+		return 0, fmt.Errorf("%w: a key is priced from the time of its signing, so give ChargeOf the signed transaction", ErrChargeUnknown)
+	}
 	tx, err := c.Unsigned(t)
 	if err != nil {
 		return 0, err

@@ -150,9 +150,11 @@ func (c *Client) Row(ctx context.Context, account format.Address, o ReadOptions)
 }
 
 type rowAnswer struct {
-	row     *format.Row
-	height  format.Height
-	settled bool // the reference that was asked about is forgotten, and all that has it has its receipt
+	row    *format.Row
+	height format.Height
+	time   int64
+	// settled says that all with the key or the forgotten reference that was asked about has its receipt.
+	settled, keyUsed bool
 }
 
 // of returns the row, or what stands for it if the account has none.
@@ -162,7 +164,7 @@ func (a rowAnswer) of(account format.Address) format.Row {
 
 func (c *Client) askRow(subject format.Subject, o ReadOptions) call[rowAnswer] {
 	r, account := c.newReading(o), subject.Account
-	request := &apiv1.GetAccountRequest{Account: account.String(), Reference: subject.Reference, MinHeight: uint64(r.least)}
+	request := &apiv1.GetAccountRequest{Account: account.String(), Reference: subject.Reference, IdempotencyKey: []byte(subject.Key), MinHeight: uint64(r.least)}
 	return func(ctx context.Context, l *link) (a rowAnswer, _ error) {
 		response, err := l.service.GetAccount(ctx, connect.NewRequest(request))
 		if err != nil {
@@ -176,6 +178,7 @@ func (c *Client) askRow(subject format.Subject, o ReadOptions) call[rowAnswer] {
 			a.row = &row
 		}
 		a.height, a.settled = format.Height(response.Msg.GetHeight()), response.Msg.GetSettled()
+		a.time, a.keyUsed = response.Msg.GetTimeUnixMs(), response.Msg.GetKeyUsed()
 		return a, c.confirmUnproven(ctx, l, r, a.height)
 	}
 }

@@ -52,7 +52,7 @@ func (c *Client) checkDated(ctx context.Context, subject format.Subject, entries
 		if e.Tx.Genesis() != c.genesisHash || !e.Tx.Verify() {
 			return unverifiable("transaction %s has a wrong signature, or is of another network", e.ID)
 		}
-		if subject.Reference != 0 && !holderSignedExpiry(e.Tx) && c.weigh(ctx, e.Certificate, true) != upheld {
+		if subject.IsPayment() && !holderSignedExpiry(e.Tx) && c.weigh(ctx, e.Certificate, true) != upheld {
 			return fmt.Errorf("%w by transaction %s at height %d, which too few of today's show: if you trust that node, ask it for the receipt", errUnconfirmed, e.ID, e.Height)
 		}
 	}

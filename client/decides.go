@@ -7,11 +7,11 @@ import (
 	"tidewater.example/megablock/format"
 )
 
-// Decides reports whether the receipt of a transaction is the last word on the payment. It is not if the transaction has a reference,
+// Decides reports whether the receipt of a transaction is the last word on the payment. It is not if the transaction has a reference or an idempotency key,
 // unless the receipt shows that it used that. Another copy may then have applied, and anyone can send a [Proposal] again.
 func (r *Receipt) Decides(tx *format.Tx) bool {
-	holder, reference := tx.Reference()
-	return reference == 0 || tx.Concerns(format.Subject{Account: holder, Reference: reference}, r.Receipt) ||
+	payment, shared := tx.Payment()
+	return !shared || tx.Concerns(payment, r.Receipt) ||
 		tx.IsNode() && r.Outcome.Status == format.Rejected && slices.ContainsFunc(legReasons, func(start string) bool {
 			return strings.HasPrefix(r.Outcome.Reason, start)
 		})

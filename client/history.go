@@ -20,7 +20,7 @@ const (
 	keptEmptyPages = 1024
 )
 
-// A HistoryQuery asks for a page of the history of an account, an application or a reference.
+// A HistoryQuery asks for a page of the history of an account, an application, a reference or an idempotency key.
 // [format.Tx.Subjects] says which transactions that has.
 type HistoryQuery struct {
 	format.Subject
@@ -89,7 +89,7 @@ func (c *Client) history(ctx context.Context, q HistoryQuery, wait bool, o ReadO
 func (c *Client) askHistory(q HistoryQuery, wait bool, o ReadOptions) call[*HistoryPage] {
 	r := c.newReading(o)
 	request := &apiv1.GetHistoryRequest{
-		Application: q.Application, Reference: q.Reference, Cursor: q.Cursor.String(), NewestFirst: q.NewestFirst,
+		Application: q.Application, Reference: q.Reference, IdempotencyKey: []byte(q.Key), Cursor: q.Cursor.String(), NewestFirst: q.NewestFirst,
 		Limit: uint32(max(q.Limit, 0)), Wait: wait, MinHeight: uint64(r.least), Proof: r.proof(),
 	}
 	if q.Application == "" || q.Account != (format.Address{}) {

@@ -17,17 +17,17 @@ import (
 const MaxProposalBytes = 4 * format.MaxTxBytes
 
 // A Proposal is a transaction that gathers its parties' seals. It needs no network, and lasts until its NotAfter.
-// Once it has them all, whoever holds it can send it, and its reference lets it run once.
+// Once it has them all, whoever holds it can send it, and its idempotency key or its reference lets it run once.
 type Proposal struct {
 	draft format.Draft // without a salt or an expiry; every seal has been verified
 }
 
-// Propose returns a proposal for the network with a genesis hash. The transaction needs parties, a reference
-// and NotAfter, and no key.
+// Propose returns a proposal for the network with a genesis hash. The transaction needs parties, and no signing key.
+// It also needs [Transaction.PayOnce], or else a reference and NotAfter.
 func Propose(genesis format.Hash, t Transaction) (*Proposal, error) {
-	d := format.Draft{Genesis: genesis, Legs: t.Legs, Memo: t.Memo, Sections: t.Sections}
-	if d.Parties == nil || d.Reference == 0 || !d.HasTimes() {
-		return nil, errors.New("a proposal needs parties, a reference and a time after which it lapses")
+	d := format.Draft{Genesis: genesis, Legs: t.Legs, Memo: t.Memo, Sections: withStart(t.Sections, surelyPassed())}
+	if d.Parties == nil || d.Reference == 0 && !d.IsKeyed() || !d.HasTimes() {
+		return nil, errors.New("a proposal needs parties, an idempotency key or a reference, and a time after which it lapses")
 	}
 	tx, err := d.Blank(format.Address{})
 	if err != nil {

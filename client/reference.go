@@ -60,7 +60,7 @@ func (c *Client) Reference(ctx context.Context, account format.Address, referenc
 	fate.Use, fate.Agreement = gistOf(answer).use, agreement
 	var found search
 	if o.MinHeight = max(o.MinHeight, answer.height); err == nil && fate.Use != format.Unused {
-		found, err = c.findUse(ctx, subject, o)
+		found, err = c.findUse(ctx, subject, o, func(Entry) bool { return true })
 		fate.Entry, fate.Oldest = found.entry, found.oldest
 	}
 	if err == nil && fate.Use != format.Unused && fate.Entry == nil {
@@ -77,21 +77,24 @@ func (c *Client) Reference(ctx context.Context, account format.Address, referenc
 	return fate, nil
 }
 
-// A search is what the endpoints have shown of a subject's newest entry.
+// A search is what the endpoints have shown of a subject's history.
 type search struct {
-	entry *Entry
+	entry *Entry // the newest that was wanted
+	other *Entry // one that was not
 	// oldest is the first height that any of them has searched from without a gap.
 	oldest format.Height
 	// absentSince is the first from which over a third of the power has, in vain. It is zero if too few have answered.
 	absentSince format.Height
 }
 
-// findUse looks for the entry of a reference at one endpoint after another. That one lacks it says nothing of the others.
-func (c *Client) findUse(ctx context.Context, subject format.Subject, o ReadOptions) (found search, _ error) {
+// findUse looks for a wanted entry of a reference or a key at one endpoint after another. That one lacks it says nothing of the others.
+func (c *Client) findUse(ctx context.Context, subject format.Subject, o ReadOptions, wanted func(Entry) bool) (found search, _ error) {
 	asking, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	var lastPages sync.Map // by endpoint, so that a search which runs out of time goes on where it was
 	var unconfirmed atomic.Pointer[error]
+	var other atomic.Pointer[Entry]
+	defer func() { found.other = other.Load() }()
 	var heard []reply[*HistoryPage]
 	err := gather(asking, c, o, func(ctx context.Context, l *link) (*HistoryPage, error) {
 		for {
@@ -106,6 +109,10 @@ func (c *Client) findUse(ctx context.Context, subject format.Subject, o ReadOpti
 				return nil, err
 			}
 			page.Oldest = max(page.Oldest, last.Oldest, 1) // It may have filled a gap that the search has passed.
+			if len(page.Entries) > 0 && !wanted(page.Entries[0]) {
+				other.CompareAndSwap(nil, &page.Entries[0])
+				page.Entries = nil
+			}
 			if page.Done || len(page.Entries) > 0 {
 				return page, nil
 			}

@@ -23,7 +23,7 @@ type Transaction struct {
 	// Memo is signed and stored, and no application sees it.
 	Memo []byte
 
-	// Sections has the reference, and the parties that [Transaction.Act] adds. With parties, the sender only sponsors.
+	// Sections has the reference, the idempotency key that [Transaction.PayOnce] gives, and the parties that [Transaction.Act] adds. With parties, the sender only sponsors.
 	format.Sections
 	// Seals are those of a [Proposal]. Cosigners make any others that the parties need, at each signing.
 	Seals     []format.Seal
@@ -33,6 +33,8 @@ type Transaction struct {
 	// a caller who is killed has an ID to look up. Only the latest can still run. It may be
 	// called on a goroutine that other submissions share, and must be quick.
 	Sending func(format.ID)
+
+	signed func(*format.Tx) // like Sending
 }
 
 // Leg returns a call to an application written on appkit.
@@ -115,8 +117,16 @@ func (c *Client) draft(t Transaction) format.Draft {
 		Expiry:   c.Height() + (c.genesis.Window+1)/2,
 		Legs:     t.Legs,
 		Memo:     t.Memo,
-		Sections: t.Sections,
+		Sections: withStart(t.Sections, c.passedTime()),
 	}
+}
+
+// passedTime returns a time that the chain has reached, since it never falls.
+func (c *Client) passedTime() int64 {
+	if time := c.verifier.time.Load(); time > 0 {
+		return time
+	}
+	return surelyPassed()
 }
 
 // sealed returns a draft with exactly the seals that it needs, and its sender.

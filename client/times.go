@@ -9,7 +9,7 @@ import (
 )
 
 // ErrTimesNotKept means that the network could not hold a transaction to its NotAfter, so it was not sent. That is so for one leg in
-// an application that takes only singles, and for any one leg before charter format 3.
+// an application that takes only singles, and for any one leg before charter format 3. An idempotency key takes format 4.
 var ErrTimesNotKept = errors.New("the transaction's times cannot be kept")
 
 // CheckTimes fails with [ErrTimesNotKept] if the network would refuse a transaction for its times. Call it before gathering seals for a [Proposal].

@@ -9,24 +9,25 @@ import (
 	"strings"
 )
 
-// A Subject is what has a history: an application, an account, or one reference of an account.
+// A Subject is what has a history: an application, an account, or one reference or idempotency key of an account.
 type Subject struct {
 	Application string
 	Account     Address
 	Reference   uint64
+	Key         string
 }
 
 // Subjects returns those whose history has a transaction that a part settled with that result. It may repeat them.
 //
 // One that was refused or expired is in none. Any other is in those of its sender, its parties and its applications,
-// and of its reference if it used that. One that applied is also in that of each address in its calls and outputs.
+// and of its reference or key if it used that. One that applied is also in that of each address in its calls and outputs.
 func (tx *Tx) Subjects(part Part, result *Result) iter.Seq[Subject] {
 	return func(yield func(Subject) bool) {
 		outcome := &result.Outcome
 		if outcome.Status > Rejected || !yield(Subject{Account: tx.Sender()}) {
 			return
 		}
-		if holder, n := tx.Reference(); n != 0 && (part != NodePart || result.Marks.UsedReference || !mayPrecedeUse(outcome.Code)) && !yield(Subject{Account: holder, Reference: n}) {
+		if payment, ok := tx.Payment(); ok && (part != NodePart || result.Marks.UsedReference || !mayPrecedeUse(outcome.Code)) && !yield(payment) {
 			return
 		}
 		for i, leg := range tx.Legs {
@@ -55,7 +56,7 @@ func (tx *Tx) Concerns(subject Subject, r Receipt) bool {
 	return false
 }
 
-// mayPrecedeUse reports whether ordering gives a code to transactions that have not used their reference.
+// mayPrecedeUse reports whether ordering gives a code to transactions that have not used their reference or key.
 func mayPrecedeUse(code string) bool {
 	switch code {
 	case CodeNotAdopted, CodeUnsupported, CodeUnauthorized, CodeUnknownApplication, CodeSinglesOnly, CodeTooLarge, CodeSuspended,

@@ -31,6 +31,7 @@ const (
 	tagManifest   = 'M'
 	tagLapse      = 'L'
 	tagPolicy     = 'K'
+	tagKey        = 'I'
 	tagSealed     = 'P'
 	tagRoot       = 'R'
 	tagOutputs    = 'O'

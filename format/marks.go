@@ -12,7 +12,7 @@ import (
 type Marks struct {
 	// RowCharge is the credit that was taken for rows which its reference or its lock legs opened.
 	RowCharge uint64
-	// UsedReference says that it used its reference, although its code is one that ordering also gives before that.
+	// UsedReference says that it used its reference or idempotency key, although its code is one that ordering also gives before that.
 	UsedReference bool
 }
 
@@ -53,8 +53,7 @@ func (r Receipt) Marks() (m Marks) {
 // MarkRun notes that the transaction of a result in [NodePart] got past ordering's checks, and ran.
 func (r *Result) MarkRun(tx *Tx) {
 	if r.Outcome.Status == Rejected && mayPrecedeUse(r.Outcome.Code) {
-		_, reference := tx.Reference()
-		r.Marks.UsedReference = reference != 0
+		_, r.Marks.UsedReference = tx.Payment()
 	}
 }
 

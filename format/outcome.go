@@ -41,7 +41,7 @@ const (
 	CodeHoldingsOverflow   = "holdings_overflow"   // the leg took in more than holdings can count
 	CodeNotAdopted         = "not_adopted"         // the transaction has a form that the network does not take yet
 	CodeUnauthorized       = "unauthorized"        // the sender's key or a party's policy is not its account's lock
-	CodeDuplicate          = "duplicate"           // the reference has been used
+	CodeDuplicate          = "duplicate"           // the reference or the idempotency key has been used
 	CodeStaleReference     = "stale_reference"     // the reference is below those that its account remembers
 	CodeUntimely           = "untimely"            // it was ordered outside its times
 	CodeNoValue            = "no_value"            // the leg did not return a value that a feed takes

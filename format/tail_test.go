@@ -55,8 +55,35 @@ func salted(count int) []format.Draft {
 	return drafts
 }
 
+func keyedDraft() format.Draft {
+	d := salted(1)[0]
+	d.Once, d.NotBefore, d.NotAfter = format.Once{Key: "invoice 7", Keep: 5}, 1_800_000_000_000, 1_800_000_090_000
+	return d
+}
+
+func TestAnIdempotencyKeyHasItsLimits(t *testing.T) {
+	if s := keyed.Sections(); s.Once != keyedDraft().Once || s.KeyEnd() != 30_000_017 || s.KeyLife() != 17 {
+		t.Errorf("got %+v, which ends in minute %d", s, s.KeyEnd())
+	}
+	for want, spoil := range map[string]func(*format.Draft){
+		"is not empty":        func(d *format.Draft) { d.Once.Key = "" },
+		"idempotency key":     func(d *format.Draft) { d.Once.Key = strings.Repeat("k", format.MaxKeyBytes+1) },
+		"without a reference": func(d *format.Draft) { d.Reference = 1 },
+		"goes with times":     func(d *format.Draft) { d.NotBefore, d.NotAfter = 0, 0 },
+		"a week at most":      func(d *format.Draft) { d.Once.Keep = format.MaxKeyLife - 11 },
+		"keep":                func(d *format.Draft) { d.Once.Keep = -1 },
+	} {
+		d := keyedDraft()
+		spoil(&d)
+		if _, err := d.Sign(key); !errors.Is(err, format.ErrMalformed) || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want an error with %q", err, want)
+		}
+	}
+}
+
 var (
 	dealt    = must.Get(deal().Sign(key))
+	keyed    = must.Get(keyedDraft().Sign(key))
 	gathered = must.Get(format.SignAll(key, salted(3)))[1]
 	nodeTx   = must.Get(format.Draft{Genesis: format.Hash{0: 6}, Expiry: 60, Legs: []format.Leg{{App: format.NodeApp, Call: format.EncodeCall("open", format.Address{2}.Value())}}}.Sign(key))
 )
@@ -82,7 +109,7 @@ func fingerprints(tx *format.Tx) (marks []format.Hash) {
 }
 
 func TestClaimsCoverEveryByte(t *testing.T) {
-	for _, right := range []*format.Tx{dealt, gathered, nodeTx} {
+	for _, right := range []*format.Tx{dealt, keyed, gathered, nodeTx} {
 		if !right.Verify() {
 			t.Fatalf("%x is refused", right.Bytes)
 		}

@@ -82,7 +82,7 @@ func (c *Charter) HasPrices() bool {
 }
 
 // Price returns the credit that ordering takes for a transaction. Seals and signatures do not count.
-// Each leg's price counts once for every leg, since a bundle ties up all its applications.
+// Each leg's price counts once for every leg, since a bundle ties up all its applications. Each minute of an idempotency key costs what a byte does.
 func (c *Charter) Price(tx *format.Tx) uint64 {
 	sum := min(tx.Growth(), MaxLegGrowth) * c.GrowthPrice
 	for _, leg := range tx.Legs {
@@ -98,7 +98,11 @@ func (c *Charter) Price(tx *format.Tx) uint64 {
 	if _, free := c.Governor(tx); free {
 		return 0
 	}
-	return uint64(len(tx.Signed()))*c.BytePrice + uint64(len(tx.Legs))*sum
+	bytes := uint64(len(tx.Signed()))
+	if tx.IsKeyed() {
+		bytes += uint64(tx.Sections().KeyLife())
+	}
+	return bytes*c.BytePrice + uint64(len(tx.Legs))*sum
 }
 
 // Governor returns the account for whose sake a transaction is free, if there is one.

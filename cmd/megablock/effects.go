@@ -68,6 +68,7 @@ func (s *session) explain(ctx context.Context, r *client.Receipt, tx *format.Tx)
 	v := s.receipt(r, legs)
 	v.Legs = s.actingTexts(legs, sections, r.Outputs)
 	v.Effects, v.labelsView = s.effects(ctx, fedLegs(legs, sections, r.Outputs), r.Outputs, purses)
+	v.keyView = s.viewKey(ctx, r, tx)
 	v.Lacking, v.chargeView, v.tx, v.ranAsBundle = lacking, charge, tx, ordered > 0
 	return v
 }

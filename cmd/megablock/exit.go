@@ -71,14 +71,14 @@ func followsUp(cmd *cobra.Command, args []string) bool {
 	// The parser stops at the first mistake, and may have taken the flag, or the command's name, for another's value.
 	referenced := slices.ContainsFunc(args, func(arg string) bool {
 		bare := strings.TrimLeft(arg, dashes)
-		return bare != arg && strings.HasPrefix(bare, "ref")
+		return bare != arg && (strings.HasPrefix(bare, "ref") || strings.HasPrefix(bare, "idem") || strings.HasPrefix(bare, "key") && cmd.Flags().Lookup("idempotency-key") != nil)
 	})
 	nearly := func(word string) bool { return slices.ContainsFunc(cmd.SuggestionsFor(word), namesFollowUp) }
 	return referenced || namesFollowUp(cmd.Name()) || !cmd.HasParent() && slices.ContainsFunc(args, nearly)
 }
 
 func namesFollowUp(word string) bool {
-	return word == "send" || word == "receipt" || word == "reference"
+	return word == "send" || word == "receipt" || word == "reference" || word == "payment"
 }
 
 // helpedInstead reports whether a command whose status 0 says "applied" was given a payment, and has shown its help.

@@ -117,6 +117,7 @@ type entryView struct {
 func (s *session) viewEntry(ctx context.Context, e client.Entry) entryView {
 	v := entryView{receiptView: s.receipt(e.Receipt, nil), Time: time.UnixMilli(e.Certificate.Manifest.Time).UTC(), Memo: string(e.Tx.Memo()), After: e.After()}
 	v.Legs, v.Reference = s.actingTexts(e.Tx.Legs, e.Tx.Sections(), e.Outputs), e.Tx.Sections().Reference
+	v.keyView = s.viewKey(ctx, e.Receipt, e.Tx)
 	if e.Tx.Sections().Parties == nil {
 		for i, leg := range v.Legs {
 			v.Legs[i] = "as " + s.accounts.name(e.Tx.Sender()) + " " + leg
@@ -133,7 +134,7 @@ func (v entryView) writeText(w io.Writer) {
 			v.Effects[i].writeText(w)
 		}
 	}
-	if v.Reference != 0 {
+	if v.writeKey(w, "  "); v.Reference != 0 {
 		fmt.Fprintf(w, "  reference\t%d\n", v.Reference)
 	}
 	if v.Memo != "" {
@@ -215,12 +216,18 @@ var (
 
 const countUpAdvice = "take the next above the highest that 'megablock account' shows, and count up without gaps"
 
+// heightText names a height, with its time if a node still has that.
+func (s *session) heightText(ctx context.Context, height format.Height) string {
+	c, err := s.Roots(ctx, client.ReadOptions{Height: height})
+	if err != nil {
+		return fmt.Sprintf("height %d", height)
+	}
+	return fmt.Sprintf("%s (height %d)", time.UnixMilli(c.Manifest.Time).UTC().Format(time.RFC3339), height)
+}
+
 // unpaidSinceAdvice tells the payer of a forgotten reference how to decide by the time of its first sending.
 func (s *session) unpaidSinceAdvice(ctx context.Context, since format.Height) string {
-	when := fmt.Sprintf("height %d", since)
-	if c, err := s.Roots(ctx, client.ReadOptions{Height: since}); err == nil {
-		when = fmt.Sprintf("%s (%s)", time.UnixMilli(c.Manifest.Time).UTC().Format(time.RFC3339), when)
-	}
+	when := s.heightText(ctx, since)
 	return fmt.Sprintf("it has paid nothing since %s, and never will. If you first sent it after that, pay with a new reference: %s. Otherwise ask an archive with --node", when, countUpAdvice)
 }
 

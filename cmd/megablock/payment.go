@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -31,6 +30,15 @@ func (s *session) submit(ctx context.Context, t client.Transaction) (view, error
 	tx, err := s.Unsigned(t)
 	if err != nil {
 		return nil, err
+	}
+	if tx.IsKeyed() {
+		t.NotBefore = tx.Sections().NotBefore // Every signing then has the price of this one.
+		if err := s.CheckTimes(ctx, t); err != nil {
+			return nil, err
+		}
+		if v, found, err := s.earlierRun(ctx, tx); found {
+			return v, err
+		}
 	}
 	s.sending.Store(true)
 	// The charters are proven meanwhile, so that the charge adds one round trip at most.
@@ -63,7 +71,12 @@ func (s *session) unsettled(tx *format.Tx, err error) error {
 	if !ok {
 		return err
 	}
+	payment, _ := tx.Payment()
 	switch holder, reference := tx.Reference(); {
+	case tx.IsKeyed() && (sent.MaySettle() || errors.Is(err, client.ErrLapsed)):
+		deadline := time.UnixMilli(tx.Sections().NotAfter).UTC().Format(time.RFC3339Nano)
+		return withStatus(exitUnknown, fmt.Errorf("%w\nThe payment may yet settle, with the deadline %s: %s", err, deadline, keyAdvice(payment)))
+	case tx.IsKeyed():
 	case reference == 0 && sent.MaySettle():
 		return withStatus(exitUnknown, fmt.Errorf("%w\nIt may yet settle: before sending it anew, check 'megablock receipt %s'", err, sent.ID))
 	case errors.Is(err, client.ErrLapsed) && slices.ContainsFunc(tx.Legs, s.isOwnBytes):
@@ -97,6 +110,9 @@ func (s *session) conclude(ctx context.Context, r *client.Receipt, v receiptView
 		}
 		return v, v.verdict()
 	}
+	if v.tx.IsKeyed() {
+		return s.concludeKeyed(ctx, v)
+	}
 	fate, err := s.Reference(ctx, holder, reference, client.ReadOptions{})
 	if err == nil && fate.NeverPaid() {
 		return v, withStatus(exitFailure, fmt.Errorf("%s\n%w\nPay with a new reference: %s", v.outcomeText(), errNeverPaid, countUpAdvice))
@@ -111,9 +127,8 @@ func (s *session) conclude(ctx context.Context, r *client.Receipt, v receiptView
 		}
 		return v, withStatus(exitUnknown, errors.Join(fmt.Errorf("this copy changed nothing: %s", v.outcomeText()), err, errors.New(advice)))
 	}
-	if !samePayment(v.tx, fate.Entry.Tx) && fate.Entry.Outcome.Status == format.Applied {
-		return v, withStatus(exitUsage, fmt.Errorf("this copy changed nothing: %s\nA transaction with other legs or another memo has applied with that reference: see 'megablock receipt %s'",
-			v.outcomeText(), fate.Entry.ID))
+	if !v.tx.DoesTheSameAs(fate.Entry.Tx) && fate.Entry.Outcome.Status == format.Applied {
+		return v, otherPayment("this copy changed nothing: "+v.outcomeText(), fate.Entry)
 	}
 	v.DecidedBy = new(s.explain(ctx, fate.Entry.Receipt, fate.Entry.Tx))
 	return v, v.DecidedBy.verdict()
@@ -132,17 +147,4 @@ func (s *session) complete(ctx context.Context, r *client.Receipt, v *receiptVie
 		v.tx, err = s.TransactionOf(ctx, r, client.Route{})
 	}
 	return err
-}
-
-// samePayment reports whether two transactions do the same for the same accounts, whoever signed and sent them, and whenever.
-func samePayment(a, b *format.Tx) bool {
-	if len(a.Legs) != len(b.Legs) || !bytes.Equal(a.Memo(), b.Memo()) || !slices.Equal(a.Sections().Feeds, b.Sections().Feeds) {
-		return false
-	}
-	for i, leg := range a.Legs {
-		if leg.App != b.Legs[i].App || !bytes.Equal(leg.Call, b.Legs[i].Call) || a.Actor(i) != b.Actor(i) {
-			return false
-		}
-	}
-	return true
 }

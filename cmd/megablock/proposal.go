@@ -27,16 +27,20 @@ func (s *session) prepare(ctx context.Context, f signingFlags, t client.Transact
 	start := time.Now()
 	if f.notBefore != "" {
 		var err error
-		if start, err = time.Parse(time.RFC3339, strings.Replace(strings.TrimSpace(f.notBefore), " ", "T", 1)); err != nil || start.UnixMilli() <= 0 {
-			return nil, fmt.Errorf("--not-before: write a time with its zone, such as 2027-01-08T17:00:00Z, not %q", f.notBefore)
+		if start, err = readMoment("not-before", f.notBefore); err != nil {
+			return nil, err
 		}
 		t.NotBefore = start.UnixMilli()
 	}
-	if t.NotAfter = start.Add(f.validFor).UnixMilli(); f.validFor <= 0 || t.NotAfter <= time.Now().UnixMilli() {
-		return nil, errors.New("--valid-for: it would have lapsed already")
+	flag := "--deadline"
+	if !t.IsKeyed() {
+		flag, t.NotAfter = "--valid-for", start.Add(f.validFor).UnixMilli()
+	}
+	if f.validFor <= 0 || t.NotAfter <= time.Now().UnixMilli() {
+		return nil, errors.New(flag + ": it would have lapsed already")
 	}
 	if time.UnixMilli(t.NotAfter).UTC().Year() > 9999 { // which RFC 3339 cannot write
-		return nil, errors.New("--valid-for: it would lapse after the year 9999")
+		return nil, errors.New(flag + ": it would lapse after the year 9999")
 	}
 	if err := s.CheckTimes(ctx, t); err != nil {
 		return nil, fmt.Errorf("--prepare: %w", err)
@@ -137,6 +141,7 @@ func (c *cli) sendCommand() *cobra.Command {
 			return nil, err
 		}
 		t := p.Transaction()
+		s.deadlineIsStored = true
 		if t.Key, err = s.sponsorKey(f.sponsor); err != nil {
 			return nil, err
 		}
@@ -178,17 +183,18 @@ func readProposals(g *genesis.Genesis, files []string) (all *client.Proposal, _ 
 }
 
 type proposalView struct {
-	Digest    format.Hash `json:"digest"`
-	Network   string      `json:"network"`
-	Legs      []string    `json:"legs"`
-	Meanings  []string    `json:"meanings"` // by leg
-	Memo      string      `json:"memo,omitempty"`
-	Reference uint64      `json:"reference,string"`
-	NotBefore time.Time   `json:"not_before,omitzero"`
-	NotAfter  time.Time   `json:"not_after"`
-	Growth    uint64      `json:"growth,omitempty"`
-	Feeds     []string    `json:"feeds,omitempty"`
-	Parties   []partyView `json:"parties"`
+	Digest         format.Hash `json:"digest"`
+	Network        string      `json:"network"`
+	Legs           []string    `json:"legs"`
+	Meanings       []string    `json:"meanings"` // by leg
+	Memo           string      `json:"memo,omitempty"`
+	Reference      uint64      `json:"reference,string"`
+	IdempotencyKey string      `json:"idempotency_key,omitempty"`
+	NotBefore      time.Time   `json:"not_before,omitzero"`
+	NotAfter       time.Time   `json:"not_after"`
+	Growth         uint64      `json:"growth,omitempty"`
+	Feeds          []string    `json:"feeds,omitempty"`
+	Parties        []partyView `json:"parties"`
 }
 
 type partyView struct {
@@ -202,7 +208,7 @@ func (s *session) viewProposal(p *client.Proposal) proposalView {
 	t := p.Transaction()
 	v := proposalView{
 		Digest: p.Digest(), Network: s.genesis.Network, Legs: s.actingTexts(t.Legs, t.Sections, nil), Meanings: s.meanings(t), Memo: string(t.Memo),
-		Reference: t.Reference, NotAfter: time.UnixMilli(t.NotAfter).UTC(), Growth: t.Growth,
+		Reference: t.Reference, IdempotencyKey: t.Once.Key, NotAfter: time.UnixMilli(t.NotAfter).UTC(), Growth: t.Growth,
 	}
 	if t.NotBefore != 0 {
 		v.NotBefore = time.UnixMilli(t.NotBefore).UTC()
@@ -255,7 +261,11 @@ func (v proposalView) writeText(w io.Writer) {
 	if v.Memo != "" {
 		fmt.Fprintf(w, "memo\t%s\n", strconv.Quote(v.Memo))
 	}
-	fmt.Fprintf(w, "reference\t%d of %s\n", v.Reference, v.Parties[0].Account)
+	if v.IdempotencyKey != "" {
+		fmt.Fprintf(w, "key\t%q of %s\n", v.IdempotencyKey, v.Parties[0].Account)
+	} else {
+		fmt.Fprintf(w, "reference\t%d of %s\n", v.Reference, v.Parties[0].Account)
+	}
 	if !v.NotBefore.IsZero() {
 		fmt.Fprintf(w, "not before\t%s\n", v.NotBefore.Format(time.RFC3339))
 	}

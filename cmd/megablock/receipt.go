@@ -44,8 +44,8 @@ func (c *cli) receiptCommand() *cobra.Command {
 		Use:   "receipt ID",
 		Short: "Find out what has become of a transaction",
 		Long: `Like tx, it exits with status 0 if the transaction applied, 1 if it never will, 3 if that is not known, and 64 for a mistake in the command.
-An ID names one signing. For a payment with a reference, which may have several, ask 'megablock reference'.
-A signing that has left its reference to another never gives 0: it gives 64 if that has applied, 1 if it was rejected, and otherwise 3.`,
+An ID names one signing. For a payment that may have several, ask 'megablock payment' or 'megablock reference'.
+A signing that has left its idempotency key or its reference to another never gives 0: it gives 64 if that has applied, 1 if it was rejected, and otherwise 3.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, s *session, args []string) (view, error) {
 		var id format.ID
@@ -76,7 +76,7 @@ A signing that has left its reference to another never gives 0: it gives 64 if t
 		case fate.State == client.Pruned:
 			v.Advice = "ask a node that keeps an archive, with --node"
 		case fate.Lapsed(id):
-			v.Status, v.Advice = "lapsed", "it was never ordered and never can be, so it is safe to sign anew, with the same reference or sequence if it had one"
+			v.Status, v.Advice = "lapsed", "it was never ordered and never can be, so it is safe to sign anew, with the same idempotency key, reference or sequence if it had one"
 			return v, withStatus(exitFailure, client.ErrLapsed)
 		default:
 			v.Advice = "it may yet settle: ask again, and do not sign it anew"

@@ -31,6 +31,8 @@ const diagnoseAfter = 2 * time.Second
 
 // A session is a client of the network that a home's genesis describes.
 type session struct {
+	deadlineIsStored bool // every run has the same deadline for the keyed payment, and did not take it from the clock
+
 	*client.Client
 	home      config.Home
 	genesis   *genesis.Genesis

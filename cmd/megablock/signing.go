@@ -23,6 +23,8 @@ type signingFlags struct {
 	reference, growth   uint64
 	dryRun, signOnly    bool
 
+	idempotencyKey, deadline string
+
 	prepare   string
 	notBefore string
 	validFor  time.Duration
@@ -37,9 +39,11 @@ func (f *signingFlags) register(c *cli, cmd *cobra.Command) {
 	flags.StringVar(&f.from, "from", "", "the `name` or address of the account that acts")
 	flags.StringVar(&f.sponsor, "sponsor", "", "the `name` of a key that sends it and pays the network, and does nothing else")
 	flags.StringVar(&f.memo, "memo", "", "public text to sign and store with it, which 'megablock block' and the web page show")
+	flags.StringVar(&f.idempotencyKey, "idempotency-key", "", "any `text` of up to 64 bytes that names the payment, so that repeating the command within a day cannot pay twice")
+	flags.StringVar(&f.deadline, "deadline", "", "with --idempotency-key, the `time` by which it takes effect or never will; with the same one, no repeat ever pays twice (default in 10 minutes)")
 	flags.Uint64Var(&f.reference, "reference", 0, "a `number` that --from can use once, so that repeating the command cannot pay twice; count up from 1")
 	flags.Uint64Var(&f.growth, "growth", 0, "the `bytes` of new state to buy for each leg, on a network that sells them; a new record takes a few hundred")
-	flags.StringVar(&f.prepare, "prepare", "", "write a `file` for 'megablock sign' and 'megablock send', and send nothing; it needs --reference")
+	flags.StringVar(&f.prepare, "prepare", "", "write a `file` for 'megablock sign' and 'megablock send', and send nothing; it needs --idempotency-key and --deadline, or --reference")
 	flags.StringVar(&f.notBefore, "not-before", "", "with --prepare, the `time` from which it can be sent, such as 2027-01-08T17:00:00Z")
 	flags.DurationVar(&f.validFor, "valid-for", 72*time.Hour, "with --prepare, how long it can be sent")
 	// These two are off by default, since each sends nothing. Turn the first on to try a transaction, on one
@@ -61,8 +65,16 @@ func (f *signingFlags) check() error {
 		return errors.New("--reference: the numbers begin at 1")
 	case f.prepare == "" && (f.changed("not-before") || f.changed("valid-for") || f.changed("prepare")):
 		return errors.New("--not-before and --valid-for go with --prepare, which takes a file's name")
+	case f.idempotencyKey == "" && f.deadline != "":
+		return errors.New("--deadline goes with --idempotency-key")
+	case f.idempotencyKey != "" && (f.reference != 0 || f.changed("valid-for")):
+		return errors.New("--idempotency-key takes the place of --reference, and --deadline that of --valid-for")
+	case f.idempotencyKey != "" && f.deadline == "" && (f.prepare != "" || f.signOnly):
+		return errors.New("give --deadline too, and the same one whenever you sign this payment: nothing checks the key's history when it is sent by other means")
+	case f.idempotencyKey != "":
+		return checkKey(f.idempotencyKey)
 	case f.prepare != "" && f.reference == 0:
-		return errors.New("--prepare needs a --reference, which lets the file be sent only once: 'megablock account' shows the highest so far")
+		return errors.New("--prepare needs an --idempotency-key and a --deadline, or a --reference, which let the file be sent only once")
 	}
 	return nil
 }
@@ -77,6 +89,9 @@ func (c *cli) deliver(ctx context.Context, s *session, f signingFlags, legs []fo
 		return nil, fmt.Errorf("--from: %w", err)
 	}
 	t := client.Transaction{Memo: []byte(f.memo), Sections: format.Sections{Growth: f.growth, Reference: f.reference, Feeds: f.feeds}}
+	if err := s.addKey(ctx, f, &t); err != nil {
+		return nil, err
+	}
 	alone := f.sponsor == "" && f.prepare == "" && cmp.Or(actors...) == ""
 	if alone && f.signOnly { // No rejection will tell that the key has been replaced.
 		party, err := s.party(ctx, from)
@@ -176,7 +191,9 @@ func (s *session) addSigners(ctx context.Context, t *client.Transaction, f signi
 					return err
 				}
 				t.Cosigners, held = append(t.Cosigners, private), held+1
-				if key == t.Parties[0].Account || t.Key == nil && (key == party.Account || s.actsAlone(ctx, key)) {
+				// Seals with times do not cover the sender, so then one key of several may not spend its account's credit.
+				pays := key == party.Account && (!t.HasTimes() || len(party.Policy.Keys) == 1)
+				if pays && key == t.Parties[0].Account || t.Key == nil && (pays || s.actsAlone(ctx, key)) {
 					t.Key = private
 				}
 			}

@@ -91,7 +91,7 @@ func (r *run) bucket(hash uint64) []posting { return r.buckets[hash>>(hashBits-b
 // with [history.ErrNotYet] if it lies beyond the newest height. It may stop short of the limit before it is done.
 //
 // No page passes over a gap in history, so older stretches take a cursor of their own. Only the search for
-// a reference goes on below: it has one entry at most, so none can be left out between two others.
+// a reference or a key goes on below, until it has found an entry: so none can be left out between two others.
 func (x *Index) Page(ctx context.Context, q Query) (*Page, error) {
 	stretches := x.history.Complete()
 	p := &Page{Next: q.Cursor, Oldest: stretches.Top().Base + 1}
@@ -128,7 +128,7 @@ func (x *Index) Page(ctx context.Context, q Query) (*Page, error) {
 		}
 		runs += max(len(probes), 1)
 	}
-	if p.Done = p.Next == end && (q.Backward || p.first == p.Oldest); p.Done && q.Backward && q.Reference != 0 && len(p.Entries) == 0 && i > 0 {
+	if p.Done = p.Next == end && (q.Backward || p.first == p.Oldest); p.Done && q.Backward && q.IsPayment() && len(p.Entries) == 0 && i > 0 {
 		p.Next, p.Done = format.Cursor{Height: stretches[i-1].Last + 1}, false
 	}
 	return p, nil

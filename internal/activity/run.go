@@ -46,6 +46,10 @@ func hashOf(s format.Subject) uint64 {
 	if s.Application != "" {
 		return xxhash.Sum64String(s.Application) >> (64 - hashBits)
 	}
+	if s.Key != "" {
+		tag := s.KeyTag()
+		return xxhash.Sum64(tag[:]) >> (64 - hashBits)
+	}
 	var b [len(s.Account) + 8]byte
 	copy(b[:], s.Account[:])
 	binary.LittleEndian.PutUint64(b[len(s.Account):], s.Reference)

@@ -88,13 +88,15 @@ func (s *Server) GetHistory(ctx context.Context, request *connect.Request[apiv1.
 
 func (s *Server) historyQuery(r *apiv1.GetHistoryRequest) (q activity.Query, _ error) {
 	q = activity.Query{Backward: r.GetNewestFirst(), Limit: int(min(cmp.Or(r.GetLimit(), defaultHistoryEntries), maxHistoryEntries+1))}
-	q.Application, q.Reference = r.GetApplication(), r.GetReference()
+	q.Application, q.Reference, q.Key = r.GetApplication(), r.GetReference(), string(r.GetIdempotencyKey())
 	known := slices.ContainsFunc(s.history.Book().Newest().Applications, func(t genesis.Tenant) bool { return t.Name == q.Application })
 	switch {
 	case s.config.Activity == nil:
 		return q, refuse(apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE, "this node has no index of histories")
-	case (r.GetAccount() == "") == (q.Application == ""), q.Application != "" && q.Reference != 0:
-		return q, malformed("name an account, perhaps with a reference, or else an application")
+	case (r.GetAccount() == "") == (q.Application == ""), q.Application != "" && q.IsPayment():
+		return q, malformed("name an account, perhaps with a reference or an idempotency key, or else an application")
+	case !isOnePayment(q.Subject):
+		return q, errNotOnePayment
 	case q.Application != "" && !known:
 		return q, s.unknownApplication(q.Application, r.GetMinHeight())
 	case q.Application == "" && q.Account.UnmarshalText([]byte(r.GetAccount())) != nil:
@@ -108,6 +110,12 @@ func (s *Server) historyQuery(r *apiv1.GetHistoryRequest) (q activity.Query, _ e
 		return q, malformed("%v", err)
 	}
 	return q, nil
+}
+
+var errNotOnePayment = malformed("name a reference or an idempotency key of at most %d bytes, and not both", format.MaxKeyBytes)
+
+func isOnePayment(s format.Subject) bool {
+	return len(s.Key) <= format.MaxKeyBytes && (s.Key == "" || s.Reference == 0)
 }
 
 // awaitIndex waits until the index has a height.

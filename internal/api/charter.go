@@ -76,15 +76,19 @@ func (s *Server) GetAccount(ctx context.Context, request *connect.Request[apiv1.
 	if account.UnmarshalText([]byte(request.Msg.GetAccount())) != nil {
 		return nil, malformed("account must be an address")
 	}
+	subject := format.Subject{Account: account, Reference: request.Msg.GetReference(), Key: string(request.Msg.GetIdempotencyKey())}
+	if !isOnePayment(subject) {
+		return nil, errNotOnePayment
+	}
 	if err := s.awaitOwnState(ctx, request.Msg.GetMinHeight()); err != nil {
 		return nil, err
 	}
-	standing := s.executor.Standing(format.Subject{Account: account, Reference: request.Msg.GetReference()})
-	response := &apiv1.GetAccountResponse{Height: uint64(standing.Height)}
+	standing := s.executor.Standing(subject)
+	response := &apiv1.GetAccountResponse{Height: uint64(standing.Height), TimeUnixMs: standing.Time, KeyUsed: standing.KeyUsed}
 	if row := standing.Row; row != nil {
 		response.Row, response.Credit, response.Rate, response.Quota = row.Append(nil), row.Credit, row.Rate, row.Quota
 	}
-	if standing.IsForgotten() {
+	if standing.IsForgotten() || subject.Key != "" {
 		release, err := s.work(ctx, following) // It reads the whole backlog.
 		if err != nil {
 			return nil, err

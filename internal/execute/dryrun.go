@@ -50,9 +50,9 @@ func (x *Executor) DryRun(ctx context.Context, tx *format.Tx) (trace Trace, err 
 }
 
 // view returns the node's own state, and the height that is open above it.
-func (x *Executor) view(ctx context.Context) (order.View, *openHeight, error) {
+func (x *Executor) view(ctx context.Context, tx *format.Tx) (order.View, *openHeight, error) {
 	x.stateMu.RLock()
-	view := x.state.View()
+	view := x.state.View(tx)
 	x.stateMu.RUnlock()
 	h, err := x.awaitOpen(ctx, view.Height()+1, nil)
 	return view, h, err
@@ -62,7 +62,7 @@ func (x *Executor) view(ctx context.Context) (order.View, *openHeight, error) {
 func (x *Executor) dryRun(ctx context.Context, tx *format.Tx) (Trace, error) {
 	wait, cancel := context.WithTimeout(ctx, dryRunBudget)
 	defer cancel()
-	view, h, err := x.view(wait)
+	view, h, err := x.view(wait, tx)
 	if err != nil {
 		return Trace{}, fmt.Errorf("%w: %w", ErrCatchingUp, err)
 	}

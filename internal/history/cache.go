@@ -37,7 +37,11 @@ func (s *Store) forget(through format.Height) {
 func certificateBytes(c *certificate.Certificate) int { return 2 * len(c.Bytes) }
 
 func recordBytes(r *order.Record) int {
-	return r.Size() + 5*len(r.Placement.Skipped) // An index takes 8 bytes, and not 3.
+	bytes := r.Size() + 5*len(r.Placement.Skipped) // An index takes 8 bytes, and not 3.
+	for _, piece := range r.KeyPieces() {
+		bytes += len(piece.Bytes)
+	}
+	return bytes
 }
 
 func batchBytes(batches []*format.Batch) (bytes int) {

@@ -13,10 +13,12 @@ import (
 	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/rules/order"
+	"tidewater.example/megablock/internal/rules/order/keyset"
 )
 
 // A Snapshot is the node's own state at its highest height: that height, the
 // window of heights before it, and those whose work still waits. It may leave out the part of the window that history holds.
+// The logs of its idempotency keys must be stored first: see [Store.AddKeyPieces].
 type Snapshot map[format.Height]Past
 
 // A Past is one height of a [Snapshot]. Its record and batches must be the ones
@@ -47,6 +49,10 @@ func (s staged) Record(height format.Height) (*order.Record, error) {
 }
 
 func (s staged) Book() *genesis.Book { return s.store.Book() }
+
+func (s staged) KeyPiece(end keyset.Minute, height format.Height) ([]byte, error) {
+	return s.store.KeyPiece(end, height)
+}
 
 func (s staged) Batches(height format.Height) ([]*format.Batch, error) {
 	return loadBatches(s.store.logs, s.snapshot[height].Batches)

@@ -32,6 +32,7 @@
 //	oracle     checks every vote, commit, receipt and read against a serial run
 //	clients    vote for amendments, some of which change the roster; write and read, and demand progress of whole nodes in the calm
 //	format     has a third of the worlds of whole nodes begin with charter format 3 or 4, and a third change to it
+//	keys       under format 4, has a third of the payments carry idempotency keys, which are sent again and forgotten within a storm
 //	turnover   in seeds above a billion, has validators added, removed and given new keys, and an application added
 //	relapse    in seeds above 500 million, or 1,500 million with turnover, rolls a key back and moves it between machines
 //	oldmachine in the upper half of those, leaves machines with replaced keys running, and gives bare worlds such a format

@@ -27,6 +27,8 @@ type oracle struct {
 	transcripts map[format.Hash][]byte
 	judged      map[format.Hash]*proposal
 	chain       []*proposal // by height; the first stands for the genesis
+	keyed       map[format.ID]*format.Tx
+	paid        map[use]bool
 }
 
 // A proposal is a manifest, as judged.
@@ -60,6 +62,7 @@ func newOracle(w *world) *oracle {
 	return &oracle{
 		world: w, batches: map[format.Hash]*format.Batch{}, transcripts: map[format.Hash][]byte{},
 		judged: map[format.Hash]*proposal{}, chain: []*proposal{{after: newSerial(w.genesis)}},
+		keyed: map[format.ID]*format.Tx{}, paid: map[use]bool{},
 	}
 }
 
@@ -178,6 +181,7 @@ func (o *oracle) decide(p *proposal) {
 	}
 	o.countAffairs(o.now().affairs, p.after.affairs)
 	o.chain = append(o.chain, p)
+	o.checkKeys(p)
 	o.count("heights")
 	for slot, v := range o.rosterAt(p.Height + 1) {
 		if o.turnover {

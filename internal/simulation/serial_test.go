@@ -23,11 +23,14 @@ type serial struct {
 	fates    map[format.ID]fate   // of every transaction ever ordered
 	named    [format.MaxApps]bool // by application: some manifest has given its root
 	affairs  serialAffairs
+	time     int64
+	keys     map[format.Subject]int64 // the minute in which each ends
 }
 
 type segment struct {
-	at  visit
-	txs []*format.Tx
+	at   visit
+	time int64
+	txs  []*format.Tx
 }
 
 type fate struct {
@@ -44,7 +47,7 @@ func withoutReason(o format.Outcome) format.Outcome {
 func newSerial(g *genesis.Genesis) *serial {
 	s := &serial{
 		genesis: g, queues: make([][]segment, len(g.Applications)),
-		waiting: map[format.Position]*format.Tx{}, fates: map[format.ID]fate{},
+		waiting: map[format.Position]*format.Tx{}, fates: map[format.ID]fate{}, keys: map[format.Subject]int64{},
 	}
 	for part, app := range g.Applications {
 		s.vaults, s.holdings = append(s.vaults, vault(part)), append(s.holdings, app.Holdings[asset])
@@ -56,7 +59,7 @@ func newSerial(g *genesis.Genesis) *serial {
 func (s *serial) begin(time int64, batches []*format.Batch) *serial {
 	s = &serial{
 		s.genesis, s.height + 1, slices.Clone(s.vaults), slices.Clone(s.holdings), slices.Clone(s.queues),
-		maps.Clone(s.waiting), maps.Clone(s.fates), s.named, s.affairs,
+		maps.Clone(s.waiting), maps.Clone(s.fates), s.named, s.affairs, s.time, maps.Clone(s.keys),
 	}
 	var txs []*format.Tx
 	for _, b := range batches {
@@ -111,7 +114,8 @@ func (s *serial) settle(tx *format.Tx, outcome format.Outcome, outputs ...format
 }
 
 func (s *serial) order(time int64, txs []*format.Tx) {
-	singles := make([][]*format.Tx, len(s.queues))
+	singles, earlier := make([][]*format.Tx, len(s.queues)), s.time
+	s.time = time
 	for index, tx := range txs {
 		if _, seen := s.fates[tx.ID]; seen || tx.ID.Expiry() < s.height || tx.ID.Expiry() >= s.height+s.genesis.Window {
 			continue
@@ -121,6 +125,8 @@ func (s *serial) order(time int64, txs []*format.Tx) {
 			s.settle(tx, s.runNodeLegs(tx))
 		} else if outcome := s.route(tx); outcome.Status != format.Applied {
 			s.settle(tx, outcome)
+		} else if outcome := s.claimKey(tx, earlier); outcome.Status != format.Applied {
+			s.settle(tx, outcome)
 		} else if part, _ := s.genesis.Part(tx.Legs[0].App); len(tx.Legs) == 1 {
 			singles[part] = append(singles[part], tx)
 		} else {
@@ -129,11 +135,12 @@ func (s *serial) order(time int64, txs []*format.Tx) {
 	}
 	for part, txs := range singles {
 		if len(txs) > 0 {
-			s.queues[part] = append(slices.Clip(s.queues[part]), segment{s.visit(part, time), txs})
+			s.queues[part] = append(slices.Clip(s.queues[part]), segment{s.visit(part, time), time, txs})
 		}
 	}
 	for at, tx := range s.waiting {
-		if tx.ID.Expiry() < s.height {
+		if tx.ID.Expiry() < s.height || tx.IsKeyed() && time > tx.Sections().NotAfter {
+			s.freeKey(tx)
 			s.settle(tx, format.Outcome{Status: format.Expired, Code: format.CodeExpired})
 			delete(s.waiting, at)
 		}

@@ -1,26 +1,27 @@
 import { shelf } from "#platform";
-import { Lapsed, proven, Refused, Unanswered, Unpaid, Unsettled, wellFormed } from "./errors.js";
+import { Lapsed, OtherPayment, proven, Refused, Unanswered, Unpaid, Unsettled, wellFormed } from "./errors.js";
 import { empty, equal, hash, hex, unhex, utf8 } from "./format/bytes.js";
 import type { Charter, Genesis } from "./format/genesis.js";
 import { chargeOf, openingsOf, priceOf, rowsNeeded } from "./format/price.js";
 import { nodePart } from "./format/results.js";
 import { hasUsed } from "./format/row.js";
-import { type Body, decodeTransaction, expiryOf, type SignedTransaction } from "./format/transaction.js";
+import { type Body, decodeTransaction, doTheSame, expiryOf, maxKeyBytes, memoBytes, type SignedTransaction } from "./format/transaction.js";
 import type { Address } from "./format/values.js";
 import { callMs, Chain } from "./net/chain.js";
 import { type Fate, Fates } from "./net/fates.js";
 import { completePage, findAbsence, findNewest, type Page, type Paging, readPage } from "./net/histories.js";
 import type { Access, Endpoint, Node } from "./net/node.js";
+import { findPayment, type Payment } from "./net/payments.js";
 import { type Hearsay, leads, poll } from "./net/poll.js";
 import { type Limits, NotYet, Router } from "./net/router.js";
 import { Sender } from "./net/sender.js";
 import { after, idle, sleep } from "./net/timers.js";
-import { testAccount, testRow } from "./net/witnesses.js";
+import { agreeOnAccount, testRow } from "./net/witnesses.js";
 import { ReferenceTurns, SharedSigning } from "./queues.js";
 import type { Query, Row, Schema } from "./schema.js";
-import { bodyFor, draft, signTogether, type Transaction } from "./signing.js";
+import { bodyFor, draft, type Once, signTogether, type Transaction } from "./signing.js";
 import type { Certificate } from "./verify/certificate.js";
-import { type Entry, hasReference, isLegsRejection, placeOf, type Subject } from "./verify/history.js";
+import { belongs, type Entry, hasReference, isLegsRejection, placeOf, type Subject } from "./verify/history.js";
 import { type Megablock, Pages, verifyOrdered } from "./verify/megablock.js";
 import { verifyRead } from "./verify/state.js";
 import { type Receipt, Verifier } from "./verify/verifier.js";
@@ -109,22 +110,27 @@ export class Client {
   async sign(transaction: Transaction, limits: Limits = {}): Promise<SignedTransaction> {
     await this.#refresh(limits);
     for (const { application } of ("proposal" in transaction ? transaction.proposal.body : transaction).legs) if (application) await this.#part(application, limits);
-    const unsigned = await draft(transaction, this.genesis.hash, BigInt(this.height + Math.ceil(this.genesis.window / 2)));
+    const unsigned = await draft(transaction, this.genesis.hash, BigInt(this.height + Math.ceil(this.genesis.window / 2)), undefined, this.#verifier.time);
     await this.#checkTimes(unsigned.body, limits);
     const adopted = this.charter !== this.genesis; // a shared signature needs a charter
     return adopted ? this.#signing.sign(transaction.key, unsigned) : (await signTogether(transaction.key, [unsigned]))[0];
   }
 
   /** Refuses one leg with times unless it would wait as a bundle, since a single in its application's queue runs however long that hangs. */
-  async #checkTimes({ times, legs }: Body, limits: Limits): Promise<void> {
+  async #checkTimes({ times, once, legs }: Body, limits: Limits): Promise<void> {
     const [{ application }] = legs;
+    if (once) return this.#needFormat(4, "this network takes no idempotency keys until its council passes format 4: use a reference", limits);
     if (!times || legs.length > 1 || !application) return;
     const part = await this.#part(application, limits);
-    wellFormed(!this.#verifier.newest.applications[part].singlesOnly, `${application} cannot undo work, and so cannot keep a notAfter: send it without times`);
-    if (this.charter.format >= 3) return;
-    await this.sync(limits); // The format may have risen.
+    wellFormed(!this.#verifier.newest.applications[part].singlesOnly, `${application} cannot undo work, and so cannot keep a notAfter: give it an idempotency key, or no times`);
+    await this.#needFormat(3, "one leg cannot be held to its notAfter until the council raises the format: send it without times", limits);
+  }
+
+  async #needFormat(format: number, otherwise: string, limits: Limits): Promise<void> {
+    if (this.charter.format >= format) return;
+    await this.sync(limits); // It may have risen.
     await this.#learnCharters(limits, this.height);
-    wellFormed(this.#verifier.charterAt(this.height + 1).format >= 3, "one leg cannot be held to its notAfter until the council raises the format: send it without times");
+    wellFormed(this.#verifier.charterAt(this.height + 1).format >= format, otherwise);
   }
 
   /**
@@ -135,7 +141,7 @@ export class Client {
     await this.#refresh(limits);
     const { height } = this;
     await this.#learnCharters(limits, height);
-    const [charter, body] = [this.#verifier.charterAt(height + 1), bodyFor(transaction, this.genesis.hash, 1n)];
+    const [charter, body] = [this.#verifier.charterAt(height + 1), bodyFor(transaction, this.genesis.hash, 1n, 0n, this.#verifier.time)];
     return priceOf(charter, body) + openingsOf(charter, body) + charter.prices.row * await this.#countRowless(rowsNeeded(body), limits);
   }
 
@@ -150,6 +156,7 @@ export class Client {
    */
   async charge(receipt: Receipt, transaction: Transaction | Body, limits: Limits = {}): Promise<bigint | undefined> {
     await this.#learnCharters(limits, receipt.height);
+    if ("once" in transaction && transaction.once && !("sender" in transaction)) return undefined; // Its key was priced from the time of its signing.
     const body = "sender" in transaction ? transaction : bodyFor(transaction, this.genesis.hash, BigInt(expiryOf(receipt.id)));
     const price = await chargeOf((height) => this.#verifier.charterAt(height), this.genesis.window, body, receipt, () => this.#findOrdered(receipt, limits));
     const openings = receipt.outcome.status === "applied" ? openingsOf(this.#verifier.charterAt(receipt.ordered), body) : 0n;
@@ -208,6 +215,45 @@ export class Client {
     const { reference, legs } = "proposal" in transaction ? transaction.proposal.body : transaction;
     const holder = "proposal" in transaction ? transaction.proposal.body.parties[0] : legs[0]?.party;
     return this.#inTurn(holder?.account ?? transaction.key.address, reference, { timeoutMs, signal }, settle);
+  }
+
+  /**
+   * Submits a transaction that has an idempotency key, and returns what has become of the payment. That is the same for every copy: if another has used
+   * the key, it finds that one's receipt, and waits for it if need be. After `Unsettled` or `Unanswered`, call it again with the same key and deadline.
+   * The state is `open` only if ordering has rejected this copy without using the key, and the deadline has yet to pass: `copy` then says why.
+   */
+  async pay(transaction: Transaction, { timeoutMs = submitMs, signal, onSigned }: SubmitOptions = {}): Promise<Payment> {
+    let body = bodyFor(transaction, this.genesis.hash, 1n, 0n, this.#verifier.time);
+    const { once, times } = body;
+    wellFormed(once && times, "the transaction has no idempotency key: give it `once`");
+    const left = limitsFrom({ timeoutMs, signal });
+    const copy = await this.submit(transaction, { timeoutMs, signal, onSigned: (signed) => ((body = signed.body), onSigned?.(signed)) });
+    const [account, own] = [body.parties[0]?.account ?? body.sender, { transaction: body, receipt: copy }];
+    if (belongs({ account, key: once.key }, own)) return { state: copy.outcome.status === "applied" ? "paid" : "not paid", entry: own, waits: false, copy };
+    for (;;) {
+      const found = await this.payment(account, { key: once.key, deadline: new Date(Number(times.notAfter)) }, left());
+      if (found.entry && found.state === "paid" && !doTheSame(body, found.entry.transaction)) throw new OtherPayment(found.entry.receipt.id);
+      if (found.state !== "open" || !found.waits) return { ...found, copy };
+      const pauseMs = watchHeights * this.#chain.intervalMs;
+      if ((left().timeoutMs ?? 0) <= pauseMs || !(await sleep(pauseMs, signal))) throw new Unanswered("the payment is ordered, and waits for its application");
+    }
+  }
+
+  /**
+   * What has become of the payment that was sent with an idempotency key and a deadline. Give it the deadline that was stored with the key.
+   * For ten minutes after that, the validators can call a payment `not paid` by the keys that they remember. Later they need its history.
+   */
+  async payment(account: Address, { key, deadline }: Once, limits: Limits = {}): Promise<Payment> {
+    const subject = { account, key: memoBytes(key) };
+    wellFormed(subject.key.length >= 1 && subject.key.length <= maxKeyBytes && deadline instanceof Date && deadline.getTime() > 0, `it takes a key of 1 to ${maxKeyBytes} bytes, and its deadline`);
+    await this.#refresh(limits);
+    const timeAt = async (height: number) => (await this.roots({ ...limits, height })).time;
+    return this.#persist((signal) => findPayment(this.#chain, subject, BigInt(deadline.getTime()), timeAt, signal), limits);
+  }
+
+  /** When a transaction took effect. For a single that is the time of the height which ordered it, so a keyed payment's is never after its deadline. */
+  async timeOf({ ordered, height, certificate }: Receipt, limits: Limits = {}): Promise<Date> {
+    return new Date((ordered === height ? certificate : await this.roots({ ...limits, height: ordered })).time);
   }
 
   /** Sends a reference once too few can overtake it to make it stale. Its turn lasts for as long as it may settle. */
@@ -390,7 +436,7 @@ export class Client {
     const used = (await find(true)) ?? (await this.#findRejection(account, reference, limits));
     if (used) return used;
     const subject = { account, reference };
-    if (this.#chain.router.isOwedAThird && await this.#persist((signal) => testAccount(this.#chain, subject, (reply) => reply.settled, signal), limits)) {
+    if (this.#chain.router.isOwedAThird && await this.#persist((signal) => agreeOnAccount(this.#chain, subject, (reply) => reply.settled, signal), limits)) {
       const { entry, since } = await this.#persist((signal) => findAbsence(this.#chain, subject, signal), limits);
       if (entry) return entry;
       if (since) throw new Unpaid(reference, since);

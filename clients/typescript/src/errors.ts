@@ -39,6 +39,15 @@ export class Unpaid extends Unanswered {
   }
 }
 
+/** A transaction with other legs or another memo has applied with the same idempotency key. */
+export class OtherPayment extends Error {
+  override name = "OtherPayment";
+
+  constructor(readonly id: string) {
+    super(`the idempotency key has paid something else, by transaction ${id}`);
+  }
+}
+
 /** A transaction was sent, and may yet settle, even if the cause is a refusal. Send the same bytes again, or ask for its receipt: do not sign anew. */
 export class Unsettled extends Error {
   override name = "Unsettled";

@@ -33,7 +33,21 @@ export function actingFor(keys: Policy | Address, account?: Address): (leg: Leg)
   return (leg) => ({ ...leg, party });
 }
 
+/**
+ * Makes a transaction a keyed payment. Store the deadline with the key before the first sending, and give the same two to every retry.
+ * Then at most one of them ever runs. A retry that takes a new deadline from the clock can pay again, once the key is forgotten.
+ */
+export interface Once {
+  /** Any 1 to 64 bytes, such as a UUID. It belongs to the first party, or else the sender. */
+  key: string | Uint8Array;
+  /** The payment takes effect by then, or never. */
+  deadline: Date;
+  /** The key is remembered for ten minutes after the deadline, and for so many more. */
+  keepMinutes?: number;
+}
+
 export interface Terms {
+  once?: Once;
   legs: Leg[];
   memo?: string | Uint8Array;
   /** A number that the first party, or else the sender, can use only once. */
@@ -48,7 +62,17 @@ export interface Terms {
  */
 export type Transaction = { key: Signer; cosigners?: Signer[] } & (Terms | { proposal: Proposal });
 
-function bodyOf({ legs, memo, reference, growth }: Terms, genesis: Uint8Array, sender?: Address): Body {
+/** A time that the chain has most likely passed, for whoever has not seen the chain. */
+const surelyPassed = () => Date.now() - 3600 * 1000;
+
+/** A key is priced from its start on, which is a time that the chain has passed. */
+function keyed({ key, deadline, keepMinutes = 0 }: Once, start: number): Pick<Body, "once" | "times"> {
+  const end = deadline instanceof Date ? deadline.getTime() : NaN;
+  wellFormed(key && end > 0, "`once` needs a key and its deadline, which is a Date");
+  return { once: { key: memoBytes(key), keepMinutes }, times: { notBefore: BigInt(Math.min(start, end)), notAfter: BigInt(end) } };
+}
+
+function bodyOf({ legs, memo, reference, growth, once }: Terms, genesis: Uint8Array, sender: Address | undefined, start: number): Body {
   const parties: Party[] = [];
   if (legs.some((leg) => leg.party)) {
     legs = legs.map((leg) => (leg.party || !sender ? leg : actingFor(sender)(leg)));
@@ -59,7 +83,7 @@ function bodyOf({ legs, memo, reference, growth }: Terms, genesis: Uint8Array, s
       if (!known) parties.push(party);
     }
   }
-  return unsent({ genesis, legs, memo: memoBytes(memo), parties, reference, growth } as Body);
+  return unsent({ genesis, legs, memo: memoBytes(memo), parties, reference, growth, ...(once && keyed(once, start)) } as Body);
 }
 
 interface Signature {
@@ -90,14 +114,14 @@ export interface Draft {
   seals: Seal[];
 }
 
-export function bodyFor(t: Transaction, genesis: Uint8Array, expiry: bigint, salt = 0n): Body {
-  const terms = "proposal" in t ? t.proposal.body : bodyOf(t, genesis, t.key.address);
+export function bodyFor(t: Transaction, genesis: Uint8Array, expiry: bigint, salt = 0n, chainTime = 0): Body {
+  const terms = "proposal" in t ? t.proposal.body : bodyOf(t, genesis, t.key.address, chainTime || surelyPassed());
   wellFormed(equal(terms.genesis, genesis), "the proposal is for another network");
   return { ...terms, sender: t.key.address, salt, expiry };
 }
 
-export async function draft(t: Transaction, genesis: Uint8Array, expiry: bigint, salt = new Reader(randomBytes(8)).u64()): Promise<Draft> {
-  const body = bodyFor(t, genesis, expiry, salt);
+export async function draft(t: Transaction, genesis: Uint8Array, expiry: bigint, salt = new Reader(randomBytes(8)).u64(), chainTime = 0): Promise<Draft> {
+  const body = bodyFor(t, genesis, expiry, salt, chainTime);
   const { key, cosigners = [] } = t;
   return { body, signed: encodeBody(body), seals: await ("proposal" in t ? seal(body, t.proposal.signatures, cosigners) : seal(body, [], [key, ...cosigners])) };
 }
@@ -120,11 +144,14 @@ export class Proposal {
     wellFormed(body.times && equal(encodeBody(body), encodeBody(unsent(body))), "a proposal has times, and no sender, salt or expiry");
   }
 
-  /** It is good for three days, unless the terms say otherwise. */
-  static create(genesis: { hash: Uint8Array }, terms: Terms & { reference: bigint; notBefore?: Date; notAfter?: Date }): Proposal {
+  /** With an idempotency key it is good until that one's deadline. With a reference it is good for three days, unless the terms say otherwise. */
+  static create(genesis: { hash: Uint8Array }, terms: Terms & { notBefore?: Date } & ({ once: Once; notAfter?: never } | { reference: bigint; notAfter?: Date })): Proposal {
+    const body = bodyOf(terms, genesis.hash, undefined, terms.notBefore?.getTime() ?? surelyPassed());
+    wellFormed(body.parties.length > 0, "each leg of a proposal must act for a party");
+    if (body.once) return new Proposal(body);
     const notBefore = terms.notBefore?.getTime() ?? 0;
     const notAfter = terms.notAfter?.getTime() ?? Math.max(notBefore, Date.now()) + threeDaysMs;
-    return new Proposal({ ...bodyOf(terms, genesis.hash), times: { notBefore: BigInt(notBefore), notAfter: BigInt(notAfter) } });
+    return new Proposal({ ...body, times: { notBefore: BigInt(notBefore), notAfter: BigInt(notAfter) } });
   }
 
   /** Reads a proposal's file, and checks each of its seals. */

@@ -8,7 +8,7 @@ import { checkUnderstood, decodeCharter, parseGenesis } from "../src/format/gene
 import { provenHeadPart } from "../src/format/head.js";
 import { readPath } from "../src/format/merkle.js";
 import { decodeManifest, decodeOutputs, decodeReceipt, encodeLapse, hasOutputs, nodePart, resultsRoot } from "../src/format/results.js";
-import { type Body, decodeTransaction, expiryOf, Feed, leg, Policy, sealed } from "../src/format/transaction.js";
+import { type Body, decodeTransaction, expiryOf, Feed, keyLifeOf, leg, Policy, sealed } from "../src/format/transaction.js";
 import { Address, encodeCall, parseCall, showCall } from "../src/format/values.js";
 import * as web from "../src/platform/web.js";
 import { application } from "../src/schema.js";
@@ -41,6 +41,16 @@ test("plain transactions and node legs", async () => {
       assert.equal(hex(signed.bytes), vectors[name]);
       assert.equal(decodeTransaction(signed.bytes).id, vectors[`${name}.id`] ?? signed.id);
     }
+  }
+});
+
+test("an idempotency key", async () => {
+  const once = { key: "invoice 7", deadline: new Date(1_800_000_090_000), keepMinutes: 5 };
+  const [signed] = await signTogether(sender, [await draft({ key: sender, legs: [transfer], once }, genesis, 60n, 0n, 1_800_000_000_000)]);
+  assert.equal(hex(signed.bytes), vectors.keyed);
+  assert.equal(keyLifeOf(decodeTransaction(signed.bytes).body), 17n);
+  for (const wrong of [{ key: "" }, { key: "k".repeat(65) }, { deadline: new Date(NaN) }, { keepMinutes: 10_080 }]) {
+    await assert.rejects(draft({ key: sender, legs: [transfer], once: { ...once, ...wrong } }, genesis, 60n, 0n, 1_800_000_000_000), Malformed);
   }
 });
 

@@ -93,6 +93,11 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
   },
   reference: async (account: string, reference: number, timeoutMs: number = patient.timeoutMs, urls?: string[]) =>
     (await (clientOf(urls) ?? client()).reference(new Address(bytes(account)), BigInt(reference), { timeoutMs }))?.receipt.outcome.status ?? "none",
+  payment: async (account: string, key: string, deadline: number) => (await client().payment(new Address(bytes(account)), { key, deadline: new Date(deadline) }, patient)).state,
+  pay: async (application: string, key: string, deadline: number) => {
+    const { state, entry, copy } = await client().pay({ key: new Key(new Uint8Array(32)), legs: [{ application, call: empty }], once: { key, deadline: new Date(deadline) } });
+    return [state, entry?.receipt.id, copy?.outcome.status];
+  },
   userOf: async (account: string, reference: number) => (await client().reference(new Address(bytes(account)), BigInt(reference), patient))?.receipt.id,
   // Each step is a link, or a height and its certificate. The answer has the verifier's height after each, or 0 if it refused the step.
   heights: (steps: (string | [number, string])[]) => {

@@ -71,6 +71,7 @@ type Chain struct {
 	mu      sync.RWMutex
 	state   *order.State
 	version protocol.Version
+	paused  int64
 }
 
 // NewChain returns a chain at height 1, whose validators have the given powers.
@@ -175,6 +176,8 @@ type Plan struct {
 	Unnamed bool
 	// Lose drops what was offered. Stall orders it, and settles nothing.
 	Lose, Stall bool
+	// Pause is how much later than a second after the last height this one comes.
+	Pause time.Duration
 	// Abort, unless empty, is the code with which the first leg rejects each bundle.
 	Abort string
 	// Withhold, unless nil, is given the step that stores the applications'
@@ -201,7 +204,8 @@ func (c *Chain) Commit(plan Plan) format.Height {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	height := c.state.Height() + 1
-	manifest := &format.Manifest{Height: height, Time: timeOf(height)}
+	c.paused += plan.Pause.Milliseconds()
+	manifest := &format.Manifest{Height: height, Time: timeOf(height) + c.paused}
 	batches := c.cut(manifest, plan.Lose)
 	ordering := c.state.Order(manifest.Time, batches)
 

@@ -51,6 +51,9 @@ var oddities = map[string]func(s *Specimen){
 		s.ActFor(format.AddressOf(s.Key), format.AddressOf(s.Key))
 		s.Reference, s.NotBefore, s.NotAfter = 2, 1<<41, 1<<41+1
 	},
+	"an idempotency key": func(s *Specimen) {
+		s.Once.Key, s.NotBefore, s.NotAfter = "k", 1<<41, 1<<41+1
+	},
 	"a feed of nothing": func(s *Specimen) { s.Feeds = []format.Feed{{Leg: 1, Offset: len(s.last().Call)}} },
 	"a past expiry":     func(s *Specimen) { s.Expiry = 1 },
 	"a far expiry":      func(s *Specimen) { s.Expiry += 1000 },

@@ -138,7 +138,7 @@ func TestADryRunPaysThePriceFirst(t *testing.T) {
 	growing := g.sign(keyOf(2), legA)
 	g.growth = 0
 	for want, tx := range map[string]*format.Tx{format.CodeNoCredit: g.sign(keyOf(1), leg("give", format.Address{}, 5000)), format.CodeUnfunded: growing} {
-		if dry := g.View().Try(0, tx); dry.Code != want {
+		if dry := g.View(tx).Try(0, tx); dry.Code != want {
 			t.Errorf("the dry run is %v, want %s", dry, want)
 		}
 		g.want(want, tx)

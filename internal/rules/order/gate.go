@@ -18,7 +18,7 @@ func gate(c *genesis.Charter, tx *format.Tx) format.Outcome {
 		return format.Reject(0, format.CodeUnsupported, "this network does not sell growth")
 	case growth > genesis.MaxLegGrowth:
 		return format.Reject(0, format.CodeUnsupported, "a leg can buy 16 MiB of growth at most")
-	case c.Format >= genesis.Format4:
+	case c.Format >= genesis.Format4 || tx.IsKeyed():
 		return c.CheckTimes(tx)
 	}
 	return format.Outcome{}
@@ -26,5 +26,5 @@ func gate(c *genesis.Charter, tx *format.Tx) format.Outcome {
 
 func isAdoption(tx *format.Tx) bool {
 	method, _, _ := format.CutMethod(tx.Legs[0].Call)
-	return tx.IsNode() && len(tx.Legs) == 1 && method == methodAdopt && tx.Sections().Parties == nil && tx.Sections().Reference == 0 && !tx.HasPath()
+	return tx.IsNode() && len(tx.Legs) == 1 && method == methodAdopt && tx.Sections().Parties == nil && tx.Sections().Reference == 0 && !tx.IsKeyed() && !tx.HasPath()
 }

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/rules/bundle"
 	"tidewater.example/megablock/internal/rules/order"
+	"tidewater.example/megablock/internal/rules/order/keyset"
 )
 
 const window = 4
@@ -68,6 +69,7 @@ type chain struct {
 	records [][]byte
 	batches [][]*format.Batch
 	last    *format.Manifest
+	keys    []keyset.Piece
 	// leftovers has those of the height that was last asked for.
 	leftovers map[format.Height]map[order.Slot][]byte
 	// beforeAdvance, unless nil, sees each settlement while it is undecided.
@@ -86,6 +88,13 @@ func (c *chain) Book() *genesis.Book {
 		c.book = genesis.NewBook(network)
 	}
 	return c.book
+}
+
+func (c *chain) KeyPiece(end keyset.Minute, h format.Height) ([]byte, error) {
+	if i := slices.IndexFunc(c.keys, func(p keyset.Piece) bool { return p.End == end && p.Height == h }); i >= 0 {
+		return c.keys[i].Bytes, nil
+	}
+	return nil, fmt.Errorf("no keys of height %d", h)
 }
 
 func (c *chain) Batches(h format.Height) ([]*format.Batch, error) { return c.batches[h-1], nil }
@@ -117,6 +126,7 @@ func (c *chain) commit(o *order.Ordering, batches []*format.Batch, segments []in
 		must.Do(c.Book().Add(must.Get(genesis.ParseCharter(charter.Encode()))))
 	}
 	c.records, c.batches = append(c.records, record.Encode()), append(c.batches, batches)
+	c.keys = append(c.keys, record.KeyPieces()...)
 	if c.beforeAdvance != nil {
 		c.beforeAdvance(s)
 	}

@@ -2,10 +2,13 @@ package order
 
 import "tidewater.example/megablock/format"
 
-// A Standing is what one height says of an account, and of one of its references. It stays usable when the state moves on.
+// A Standing is what one height says of an account, and of one of its references or idempotency keys. It stays usable when the state moves on.
 type Standing struct {
 	Height format.Height
+	Time   int64
 	Row    *format.Row // nil if the account has none
+	// KeyUsed says that the key is remembered.
+	KeyUsed bool
 
 	subject format.Subject
 	backlog Backlog
@@ -13,7 +16,8 @@ type Standing struct {
 
 // Standing returns that of the last height applied.
 func (s *State) Standing(subject format.Subject) Standing {
-	return Standing{Height: s.height, Row: s.Row(subject.Account), subject: subject, backlog: s.backlog}
+	used := subject.Key != "" && s.keys.End(subject.KeyTag()).Lasts(s.time)
+	return Standing{Height: s.height, Time: s.time, Row: s.Row(subject.Account), KeyUsed: used, subject: subject, backlog: s.backlog}
 }
 
 // IsForgotten reports whether the reference lies below those that the row remembers, so that no later height can take it.
@@ -21,7 +25,7 @@ func (s Standing) IsForgotten() bool {
 	return s.subject.Reference != 0 && s.Row != nil && s.Row.Use(s.subject.Reference) == format.Forgotten
 }
 
-// IsSettled reports whether every transaction that was ordered with the reference has its receipt. It reads the whole backlog.
+// IsSettled reports whether every transaction that was ordered with the reference or the key has its receipt. It reads the whole backlog.
 func (s Standing) IsSettled() bool {
-	return s.backlog.holderOf(s.subject.Account, s.subject.Reference) == nil
+	return s.backlog.holderOf(s.subject) == nil
 }

@@ -2,7 +2,7 @@
 import { equal } from "./bytes.js";
 import type { Charter } from "./genesis.js";
 import { nodePart, type Outcome, type Place } from "./results.js";
-import { type Body, encodeBody, type Leg } from "./transaction.js";
+import { type Body, encodeBody, keyLifeOf, type Leg } from "./transaction.js";
 import { type Address, encodeCall } from "./values.js";
 
 /** The credit that ordering takes for a transaction under a charter. */
@@ -16,7 +16,7 @@ export function priceOf({ prices, applications, governors }: Charter, body: Body
     if (price === undefined) return 0n;
     sum += price;
   }
-  return BigInt(encodeBody(body).length) * prices.byte + BigInt(legs.length) * sum;
+  return (BigInt(encodeBody(body).length) + keyLifeOf(body)) * prices.byte + BigInt(legs.length) * sum;
 }
 
 /** For whom a transaction calls a method of the node, once for each leg. The legs after a vote are the council's. */
@@ -52,7 +52,7 @@ export async function chargeOf(
   if (!body.legs[0].application) return price > 0n && (code === "unauthorized" || (code === "unsupported" && !isFarReference(outcome))) ? undefined : price;
   const { format, applications } = charterAt(ordered);
   const takesBundles = applications.some(({ name, singlesOnly }) => name === body.legs[0].application && !singlesOnly);
-  const bundle = body.legs.length > 1 || (body.times !== undefined && format >= 3 && takesBundles);
+  const bundle = body.legs.length > 1 || (body.times !== undefined && !body.once && format >= 3 && takesBundles);
   let steady = true;
   for (let c = charterAt(ordered); steady && c.start > Math.max(Number(body.expiry) - window + 1, 0); ) {
     c = charterAt(c.start - 1);

@@ -10,6 +10,11 @@ const maxBytes = 128 << 10;
 const maxSeals = 32;
 const maxFeeds = 64;
 const maxPath = 10;
+export const maxKeyBytes = 64;
+/** For so long after its deadline every idempotency key is remembered. */
+export const leastKeepMinutes = 10;
+export const maxKeyLifeMinutes = 7 * 24 * 60;
+export const minuteMs = 60_000n;
 
 /** Whether an address is a point of the curve's prime order, as every key is. So is one in sixteen of all others. */
 function isKey({ bytes, ofSeveralKeys }: Address): boolean {
@@ -105,6 +110,20 @@ export interface Body {
   /** In Unix milliseconds. */
   times?: { notBefore: bigint; notAfter: bigint };
   growth?: bigint;
+  /** The idempotency key, whose deadline is `notAfter`, and for how many more than ten minutes after that it is remembered. */
+  once?: { key: Uint8Array; keepMinutes: number };
+}
+
+/** The Unix minute until whose start a body's idempotency key is remembered at least. */
+export const keyEndOf = ({ times, once }: Body): bigint => (times?.notAfter ?? 0n) / minuteMs + BigInt(1 + leastKeepMinutes + (once?.keepMinutes ?? 0));
+
+/** For how many minutes a body's idempotency key may have to be remembered, which its price goes by. */
+export const keyLifeOf = (body: Body): bigint => (body.once ? keyEndOf(body) - (body.times?.notBefore ?? 0n) / minuteMs : 0n);
+
+/** Whether two bodies do the same for the same accounts, whoever signed and sent them, and whenever. */
+export function doTheSame(a: Body, b: Body): boolean {
+  const gist = ({ legs, memo, sender }: Body) => JSON.stringify([hex(memo), legs.map((l) => [l.application, hex(l.call), l.feeds ?? [], (l.party?.account ?? sender).hex])]);
+  return gist(a) === gist(b);
 }
 
 export interface Seal {
@@ -120,13 +139,18 @@ export interface SignedTransaction {
   bytes: Uint8Array;
 }
 
-function check({ legs, parties, reference, times, growth }: Body): void {
+function check(body: Body): void {
+  const { legs, parties, reference, times, growth, once } = body;
   wellFormed(legs.length >= 1 && legs.length <= maxLegs, `a transaction has 1 to ${maxLegs} legs`);
   wellFormed(reference !== 0n && growth !== 0n, "a reference or a growth is zero");
   wellFormed(new Set(parties.map((party) => party.account.hex)).size === parties.length, "an account is a party twice");
   wellFormed(parties.every((party) => legs.some((leg) => leg.party?.account.equals(party.account))), "a party acts in no leg");
   wellFormed(parties.reduce((seals, party) => seals + party.policy.threshold, 0) <= maxSeals, `the parties need over ${maxSeals} seals`);
-  wellFormed(!times || (parties.length > 0 && reference), "times need parties and a reference");
+  wellFormed(!times || once || (parties.length > 0 && reference), "times need parties and a reference, or an idempotency key");
+  if (once) {
+    wellFormed(once.key.length >= 1 && once.key.length <= maxKeyBytes && times && !reference, `an idempotency key has 1 to ${maxKeyBytes} bytes, and goes with times and without a reference`);
+    wellFormed(Number.isInteger(once.keepMinutes) && once.keepMinutes >= 0 && keyLifeOf(body) <= maxKeyLifeMinutes, "an idempotency key is remembered for a week at most, in whole minutes");
+  }
   wellFormed(!times || (times.notAfter > 0n && times.notBefore <= times.notAfter && times.notAfter < 2n ** 63n), "the times are out of order or range");
   const feeds = legs.flatMap(({ call, feeds = [] }, i) => feeds.map(({ offset, from }, j) =>
     from.leg < i && from.value < 16 && offset <= call.length && offset >= (feeds[j - 1]?.offset ?? 0)));
@@ -150,6 +174,7 @@ export function encodeBody(body: Body): Uint8Array {
   if (growth !== undefined) w.u8(4).uint(growth);
   const feeds = legs.flatMap((leg, i) => (leg.feeds ?? []).map((feed) => ({ i, ...feed })));
   if (feeds.length > 0) w.u8(5).list(feeds, ({ i, offset, from }) => w.u8(i).uint(offset).u8(from.leg).u8(from.value));
+  if (body.once) w.u8(6).bytes(body.once.key).uint(body.once.keepMinutes);
   return w.done();
 }
 
@@ -169,6 +194,7 @@ export function readBody(r: Reader): Body {
   if (takes(3)) body.times = { notBefore: r.uint(), notAfter: r.uint() };
   if (takes(4)) body.growth = r.uint();
   if (takes(5)) r.list(() => body.legs.at(r.u8())?.feeds?.push({ offset: r.number(), from: new Feed(r.u8(), r.u8()) }), maxFeeds);
+  if (takes(6)) body.once = { key: r.bytes(), keepMinutes: r.number() };
   wellFormed(compare(encodeBody(body), r.since(0)) === 0, "a transaction is not in its one encoding");
   return body;
 }

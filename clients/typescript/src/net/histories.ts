@@ -1,7 +1,7 @@
 // Pages of histories, and the search for a reference among all nodes.
 import { proven, Unanswered } from "../errors.js";
 import type { Place } from "../format/results.js";
-import { decodeTransaction } from "../format/transaction.js";
+import { decodeTransaction, memoBytes } from "../format/transaction.js";
 import { cursorOf, type Entry, order, placeOf, type Subject, verifyPage } from "../verify/history.js";
 import { callMs, type Chain } from "./chain.js";
 import { explain, type Node } from "./node.js";
@@ -31,7 +31,7 @@ export interface Paging {
 
 export async function readPage(chain: Chain, node: Node, subject: Subject, paging: Paging, signal: AbortSignal, timeoutMs?: number): Promise<Page> {
   const { cursor, newestFirst = false, limit, wait } = paging;
-  const whose = "application" in subject ? subject : { account: subject.account.hex, reference: subject.reference };
+  const whose = "application" in subject ? subject : { account: subject.account.hex, reference: subject.reference, idempotencyKey: memoBytes(subject.key) };
   const minHeight = BigInt(chain.verifier.height);
   const reply = await node.api.getHistory({ ...whose, cursor, newestFirst, limit, wait, minHeight, proof: {} }, { signal, timeoutMs });
   proven(reply.height >= minHeight && reply.entries.length <= (limit || defaultLimit), "the page is stale or too long");
@@ -41,7 +41,7 @@ export async function readPage(chain: Chain, node: Node, subject: Subject, pagin
   for (const sent of reply.entries) {
     const transaction = decodeTransaction(sent.transaction);
     const receipt = await chain.receipt(node, transaction.id, sent.receipt, reply.certificates);
-    await chain.checkDated(transaction, receipt, "account" in subject && Boolean(subject.reference), signal);
+    await chain.checkDated(transaction, receipt, "account" in subject && Boolean(subject.reference || subject.key), signal);
     entries.push({ transaction: transaction.body, receipt });
   }
   verifyPage(subject, entries, cursor, reply, newestFirst);
@@ -94,23 +94,25 @@ export function findNewest(chain: Chain, subject: Subject, awaitsAll: boolean, s
   });
 }
 
-/** A subject's newest entry at one node, or else the height from which that has searched without a gap. */
-async function searchNode(chain: Chain, node: Node, subject: Subject, signal: AbortSignal): Promise<{ entry?: Entry; since: number }> {
+/** A subject's newest entry at one node that is wanted, or else the height from which that has searched without a gap. */
+async function searchNode(chain: Chain, node: Node, subject: Subject, signal: AbortSignal, wanted: (entry: Entry) => boolean = () => true): Promise<{ entry?: Entry; since: number }> {
   for (let page: Page | undefined, since = 1; ; ) {
     page = await readPage(chain, node, subject, { cursor: page?.next, newestFirst: true, limit: 1 }, signal, callMs);
     since = Math.max(since, page.oldestHeight); // It may have filled a gap that the search has passed.
-    if (page.done || page.entries.length > 0) return { entry: page.entries.at(0), since };
+    const entry = page.entries.find(wanted);
+    if (page.done || entry) return { entry, since };
   }
 }
 
-/** A subject's newest entry, or else the first height from which over a third of the power has searched in vain, if so many answer. */
-export function findAbsence(chain: Chain, subject: Subject, signal: AbortSignal): Promise<{ entry?: Entry; since?: number }> {
+/** A subject's newest wanted entry. Or else any other, and the first height from which over a third of the power has searched in vain, if so many answer. */
+export function findAbsence(chain: Chain, subject: Subject, signal: AbortSignal, wanted: (entry: Entry) => boolean = () => true): Promise<{ entry?: Entry; other?: Entry; since?: number }> {
   const heard: { node: Node; since: number }[] = [];
+  let other: Entry | undefined;
   const agreed = () => heard.sort((a, b) => a.since - b.since).find((_, i) => chain.router.includesHonest(heard.slice(0, i + 1).map(({ node }) => node)))?.since;
   return new Promise((resolve) => void Promise.allSettled(chain.router.nodes.map(async (node) => {
-    const { entry, since } = await searchNode(chain, node, subject, signal);
+    const { entry, since } = await searchNode(chain, node, subject, signal, (seen) => wanted(seen) || ((other ??= seen), false));
     if (entry) return resolve({ entry });
     heard.push({ node, since });
-    if (agreed() === 1) resolve({ since: 1 });
-  })).then(() => resolve({ since: agreed() })));
+    if (agreed() === 1) resolve({ other, since: 1 });
+  })).then(() => resolve({ other, since: agreed() })));
 }

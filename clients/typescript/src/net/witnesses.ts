@@ -43,23 +43,27 @@ export function vouch(router: Router, source: Node, ask: (node: Node) => Promise
 
 /** Whether an account's encoded row, which is empty if it has none, passes a test. */
 export const testRow = (chain: Chain, account: Address, test: (row: Uint8Array) => boolean, signal: AbortSignal): Promise<boolean> =>
-  testAccount(chain, { account }, ({ row }) => test(row), signal);
+  agreeOnAccount(chain, { account }, ({ row }) => test(row), signal);
 
 /**
- * Whether what nodes say of an account passes a test: by the word of over a third of the power, or of all that answer if the endpoints hold too little.
- * With a reference, no later read falls below the heights of their answers.
+ * The gist of what nodes say of an account: by the word of over a third of the power, or of all that answer if the endpoints hold too little.
+ * With a reference or a key, no later read falls below the heights of their answers.
  */
-export function testAccount(chain: Chain, { account, reference }: { account: Address; reference?: bigint }, test: (reply: GetAccountResponse) => boolean, signal: AbortSignal): Promise<boolean> {
+export function agreeOnAccount<G>(
+  chain: Chain, { account, reference, key }: { account: Address; reference?: bigint; key?: Uint8Array }, gistOf: (reply: GetAccountResponse) => G, signal: AbortSignal,
+): Promise<G> {
   const { router, verifier } = chain;
-  const sides: Node[][] = [[], []];
+  const sides = new Map<string, { gist: G; nodes: Node[] }>();
   return new Promise((resolve, reject) => void Promise.allSettled(router.nodes.map(async (node) => {
-    const reply = await node.api.getAccount({ account: account.hex, reference, minHeight: BigInt(verifier.height) }, { signal, timeoutMs: callMs });
-    if (reference) await chain.confirm(node, Number(reply.height));
-    const side = sides[Number(test(reply))];
-    side.push(node);
-    if (router.includesHonest(side)) resolve(side === sides[1]);
+    const reply = await node.api.getAccount({ account: account.hex, reference, idempotencyKey: key, minHeight: BigInt(verifier.height) }, { signal, timeoutMs: callMs });
+    if (reference || key) await chain.confirm(node, Number(reply.height));
+    const gist = gistOf(reply);
+    const side = sides.get(JSON.stringify(gist)) ?? { gist, nodes: [] };
+    sides.set(JSON.stringify(gist), side);
+    side.nodes.push(node);
+    if (router.includesHonest(side.nodes)) resolve(gist);
   })).then(() => {
-    if (!router.isOwedAThird && sides.filter((side) => side.length > 0).length === 1) resolve(sides[1].length > 0);
+    if (!router.isOwedAThird && sides.size === 1) resolve([...sides.values()][0].gist);
     reject(new Unanswered("too few validators agree on the account's row"));
   }));
 }

@@ -4,12 +4,12 @@ import { proven, wellFormed } from "../errors.js";
 import { concat, empty, equal, hash, tag } from "../format/bytes.js";
 import { climb } from "../format/merkle.js";
 import { nodePart, type Output, type Place } from "../format/results.js";
-import { type Body, decodeSignings, encodeBody, type Leg, sealed, type SignedTransaction } from "../format/transaction.js";
+import { type Body, decodeSignings, encodeBody, type Leg, memoBytes, sealed, type SignedTransaction } from "../format/transaction.js";
 import { Address, leadingValues } from "../format/values.js";
 import type { Receipt } from "./verifier.js";
 
-/** Whose history: an application's, an account's, or that of one reference of an account. */
-export type Subject = { application: string } | { account: Address; reference?: bigint };
+/** Whose history: an application's, an account's, or that of one reference or idempotency key of an account. */
+export type Subject = { application: string } | { account: Address; reference?: bigint; key?: string | Uint8Array };
 
 export interface Entry {
   transaction: Body;
@@ -44,9 +44,10 @@ export function belongs(subject: Subject, { transaction: t, receipt: { outcome, 
   if (outcome.status === "refused" || outcome.status === "expired") return false;
   if ("application" in subject) return t.legs.some((leg) => leg.application === subject.application);
   const isSubject = (value: unknown) => value instanceof Address && value.equals(subject.account);
-  if (subject.reference) {
+  if (subject.reference || subject.key) {
     const unused = outcome.status !== "applied" && part === nodePart && orderingCodes.includes(outcome.code) && !marks?.usedReference;
-    return !unused && hasReference(t, subject.account, subject.reference);
+    const isSame = subject.key ? t.once && equal(t.once.key, memoBytes(subject.key)) : t.reference === subject.reference;
+    return !unused && Boolean(isSame) && isSubject(t.parties[0]?.account ?? t.sender);
   }
   if (isSubject(t.sender) || t.parties.some((party) => isSubject(party.account))) return true;
   return outcome.status === "applied" && [

@@ -49,6 +49,8 @@ export class Verifier {
   readonly charters: Charter[];
   /** The highest height that has been verified. It falls only if a link shows that its signers had no say there. */
   height = 0;
+  /** That of the last manifest which has raised the height, in Unix milliseconds. The chain's time never falls. */
+  time = 0;
   /** For each charter, the highest height that was verified by it. Its validators may have returned in a later one. */
   readonly #highest = new Map<Charter, number>();
   /** The height up to which it is proven to have every charter. */
@@ -116,6 +118,7 @@ export class Verifier {
     checkUnderstood(this.charterAt(height));
     this.#certificates.set(height, { certificate, digest: hash(bytes) });
     if (this.#certificates.size > keptCertificates) this.#certificates.delete(this.#certificates.keys().next().value ?? 0);
+    if (height >= this.height) this.time = certificate.time;
     this.#reach(height);
     this.#save();
     return certificate;

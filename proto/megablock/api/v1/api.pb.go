@@ -2289,10 +2289,13 @@ type GetHistoryRequest struct {
 	// If there is nothing after the cursor yet, waits up to 2 seconds for that.
 	Wait bool `protobuf:"varint,7,opt,name=wait,proto3" json:"wait,omitempty"`
 	// As in QueryRequest.
-	MinHeight     uint64 `protobuf:"varint,8,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	Proof         *Proof `protobuf:"bytes,9,opt,name=proof,proto3" json:"proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinHeight uint64 `protobuf:"varint,8,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	Proof     *Proof `protobuf:"bytes,9,opt,name=proof,proto3" json:"proof,omitempty"`
+	// With account: only the transactions that used this idempotency key of it. There
+	// is one at most for as long as the key is remembered.
+	IdempotencyKey []byte `protobuf:"bytes,10,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetHistoryRequest) Reset() {
@@ -2384,6 +2387,13 @@ func (x *GetHistoryRequest) GetMinHeight() uint64 {
 func (x *GetHistoryRequest) GetProof() *Proof {
 	if x != nil {
 		return x.Proof
+	}
+	return nil
+}
+
+func (x *GetHistoryRequest) GetIdempotencyKey() []byte {
+	if x != nil {
+		return x.IdempotencyKey
 	}
 	return nil
 }
@@ -2824,7 +2834,7 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x12\"\n" +
-	"\ftransactions\x18\x03 \x03(\fR\ftransactions\"\xa0\x02\n" +
+	"\ftransactions\x18\x03 \x03(\fR\ftransactions\"\xc9\x02\n" +
 	"\x11GetHistoryRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12 \n" +
 	"\vapplication\x18\x02 \x01(\tR\vapplication\x12\x1c\n" +
@@ -2835,7 +2845,9 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x04wait\x18\a \x01(\bR\x04wait\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\b \x01(\x04R\tminHeight\x12-\n" +
-	"\x05proof\x18\t \x01(\v2\x17.megablock.api.v1.ProofR\x05proof\"\xf6\x01\n" +
+	"\x05proof\x18\t \x01(\v2\x17.megablock.api.v1.ProofR\x05proof\x12'\n" +
+	"\x0fidempotency_key\x18\n" +
+	" \x01(\fR\x0eidempotencyKey\"\xf6\x01\n" +
 	"\x12GetHistoryResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12#\n" +
 	"\roldest_height\x18\x02 \x01(\x04R\foldestHeight\x128\n" +

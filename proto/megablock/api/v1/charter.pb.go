@@ -271,9 +271,11 @@ type GetAccountRequest struct {
 	// As in QueryRequest.
 	MinHeight uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
 	// One of the account's references, to learn whether it is settled.
-	Reference     uint64 `protobuf:"varint,3,opt,name=reference,proto3" json:"reference,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reference uint64 `protobuf:"varint,3,opt,name=reference,proto3" json:"reference,omitempty"`
+	// Or else one of its idempotency keys.
+	IdempotencyKey []byte `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetAccountRequest) Reset() {
@@ -327,6 +329,13 @@ func (x *GetAccountRequest) GetReference() uint64 {
 	return 0
 }
 
+func (x *GetAccountRequest) GetIdempotencyKey() []byte {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return nil
+}
+
 type GetAccountResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -336,10 +345,15 @@ type GetAccountResponse struct {
 	Credit uint64 `protobuf:"varint,3,opt,name=credit,proto3" json:"credit,omitempty"`
 	Rate   uint64 `protobuf:"varint,4,opt,name=rate,proto3" json:"rate,omitempty"`
 	Quota  uint64 `protobuf:"varint,5,opt,name=quota,proto3" json:"quota,omitempty"`
-	// Set only if the request names a reference that the row has forgotten: every
-	// transaction that was ordered with it has its receipt by this height. The
-	// reference's history up to there then tells whether it has paid.
-	Settled       bool `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
+	// Set only if the request names an idempotency key, or a reference that the row
+	// has forgotten: every transaction that was ordered with it has its receipt by
+	// this height. Its history up to there then tells whether it has paid.
+	Settled bool `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
+	// The request's idempotency key is remembered, so another payment with it would
+	// be a duplicate.
+	KeyUsed bool `protobuf:"varint,7,opt,name=key_used,json=keyUsed,proto3" json:"key_used,omitempty"`
+	// The time of the height. No later height orders a payment with an earlier deadline.
+	TimeUnixMs    int64 `protobuf:"varint,8,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +428,20 @@ func (x *GetAccountResponse) GetSettled() bool {
 		return x.Settled
 	}
 	return false
+}
+
+func (x *GetAccountResponse) GetKeyUsed() bool {
+	if x != nil {
+		return x.KeyUsed
+	}
+	return false
+}
+
+func (x *GetAccountResponse) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
 }
 
 type GetVotesRequest struct {
@@ -607,19 +635,23 @@ const file_megablock_api_v1_charter_proto_rawDesc = "" +
 	"min_height\x18\x02 \x01(\x04R\tminHeight\"F\n" +
 	"\x16GetHeightProofResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof\"j\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"\x93\x01\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x02 \x01(\x04R\tminHeight\x12\x1c\n" +
-	"\treference\x18\x03 \x01(\x04R\treference\"\x9a\x01\n" +
+	"\treference\x18\x03 \x01(\x04R\treference\x12'\n" +
+	"\x0fidempotency_key\x18\x04 \x01(\fR\x0eidempotencyKey\"\xd7\x01\n" +
 	"\x12GetAccountResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x10\n" +
 	"\x03row\x18\x02 \x01(\fR\x03row\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x12\n" +
 	"\x04rate\x18\x04 \x01(\x04R\x04rate\x12\x14\n" +
 	"\x05quota\x18\x05 \x01(\x04R\x05quota\x12\x18\n" +
-	"\asettled\x18\x06 \x01(\bR\asettled\"0\n" +
+	"\asettled\x18\x06 \x01(\bR\asettled\x12\x19\n" +
+	"\bkey_used\x18\a \x01(\bR\akeyUsed\x12 \n" +
+	"\ftime_unix_ms\x18\b \x01(\x03R\n" +
+	"timeUnixMs\"0\n" +
 	"\x0fGetVotesRequest\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x01 \x01(\x04R\tminHeight\"w\n" +

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file megablock/api/v1/charter.proto.
  */
 export const file_megablock_api_v1_charter: GenFile = /*@__PURE__*/
-  fileDesc("Ch5tZWdhYmxvY2svYXBpL3YxL2NoYXJ0ZXIucHJvdG8SEG1lZ2FibG9jay5hcGkudjEiNAoPR2V0TGlua3NSZXF1ZXN0Eg0KBWZpcnN0GAEgASgNEhIKCm1pbl9oZWlnaHQYAiABKAQiaQoQR2V0TGlua3NSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFbGlua3MYAiADKAwSEwoLY2VydGlmaWNhdGUYAyABKAwSEwoLbm9kZV9oYXNoZXMYBCABKAwSDAoEaGVhZBgFIAEoDCI7ChVHZXRIZWlnaHRQcm9vZlJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEhIKCm1pbl9oZWlnaHQYAiABKAQiNwoWR2V0SGVpZ2h0UHJvb2ZSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFcHJvb2YYAiABKAwiSwoRR2V0QWNjb3VudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoCRISCgptaW5faGVpZ2h0GAIgASgEEhEKCXJlZmVyZW5jZRgDIAEoBCJvChJHZXRBY2NvdW50UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgsKA3JvdxgCIAEoDBIOCgZjcmVkaXQYAyABKAQSDAoEcmF0ZRgEIAEoBBINCgVxdW90YRgFIAEoBBIPCgdzZXR0bGVkGAYgASgIIiUKD0dldFZvdGVzUmVxdWVzdBISCgptaW5faGVpZ2h0GAEgASgEImAKEEdldFZvdGVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEg4KBm51bWJlchgCIAEoBBIsCgV2b3RlcxgDIAMoCzIdLm1lZ2FibG9jay5hcGkudjEuQ291bmNpbFZvdGUiQQoLQ291bmNpbFZvdGUSDAoEc2xvdBgBIAEoDRIOCgZtb3Rpb24YAiABKAkSFAoMdGltZV91bml4X21zGAMgASgDQjpaOHRpZGV3YXRlci5leGFtcGxlL21lZ2FibG9jay9wcm90by9tZWdhYmxvY2svYXBpL3YxO2FwaXYxYgZwcm90bzM");
+  fileDesc("Ch5tZWdhYmxvY2svYXBpL3YxL2NoYXJ0ZXIucHJvdG8SEG1lZ2FibG9jay5hcGkudjEiNAoPR2V0TGlua3NSZXF1ZXN0Eg0KBWZpcnN0GAEgASgNEhIKCm1pbl9oZWlnaHQYAiABKAQiaQoQR2V0TGlua3NSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFbGlua3MYAiADKAwSEwoLY2VydGlmaWNhdGUYAyABKAwSEwoLbm9kZV9oYXNoZXMYBCABKAwSDAoEaGVhZBgFIAEoDCI7ChVHZXRIZWlnaHRQcm9vZlJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEhIKCm1pbl9oZWlnaHQYAiABKAQiNwoWR2V0SGVpZ2h0UHJvb2ZSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFcHJvb2YYAiABKAwiZAoRR2V0QWNjb3VudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoCRISCgptaW5faGVpZ2h0GAIgASgEEhEKCXJlZmVyZW5jZRgDIAEoBBIXCg9pZGVtcG90ZW5jeV9rZXkYBCABKAwilwEKEkdldEFjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSCwoDcm93GAIgASgMEg4KBmNyZWRpdBgDIAEoBBIMCgRyYXRlGAQgASgEEg0KBXF1b3RhGAUgASgEEg8KB3NldHRsZWQYBiABKAgSEAoIa2V5X3VzZWQYByABKAgSFAoMdGltZV91bml4X21zGAggASgDIiUKD0dldFZvdGVzUmVxdWVzdBISCgptaW5faGVpZ2h0GAEgASgEImAKEEdldFZvdGVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEg4KBm51bWJlchgCIAEoBBIsCgV2b3RlcxgDIAMoCzIdLm1lZ2FibG9jay5hcGkudjEuQ291bmNpbFZvdGUiQQoLQ291bmNpbFZvdGUSDAoEc2xvdBgBIAEoDRIOCgZtb3Rpb24YAiABKAkSFAoMdGltZV91bml4X21zGAMgASgDQjpaOHRpZGV3YXRlci5leGFtcGxlL21lZ2FibG9jay9wcm90by9tZWdhYmxvY2svYXBpL3YxO2FwaXYxYgZwcm90bzM");
 
 /**
  * @generated from message megablock.api.v1.GetLinksRequest
@@ -159,6 +159,13 @@ export type GetAccountRequest = Message<"megablock.api.v1.GetAccountRequest"> & 
    * @generated from field: uint64 reference = 3;
    */
   reference: bigint;
+
+  /**
+   * Or else one of its idempotency keys.
+   *
+   * @generated from field: bytes idempotency_key = 4;
+   */
+  idempotencyKey: Uint8Array;
 };
 
 /**
@@ -202,13 +209,28 @@ export type GetAccountResponse = Message<"megablock.api.v1.GetAccountResponse"> 
   quota: bigint;
 
   /**
-   * Set only if the request names a reference that the row has forgotten: every
-   * transaction that was ordered with it has its receipt by this height. The
-   * reference's history up to there then tells whether it has paid.
+   * Set only if the request names an idempotency key, or a reference that the row
+   * has forgotten: every transaction that was ordered with it has its receipt by
+   * this height. Its history up to there then tells whether it has paid.
    *
    * @generated from field: bool settled = 6;
    */
   settled: boolean;
+
+  /**
+   * The request's idempotency key is remembered, so another payment with it would
+   * be a duplicate.
+   *
+   * @generated from field: bool key_used = 7;
+   */
+  keyUsed: boolean;
+
+  /**
+   * The time of the height. No later height orders a payment with an earlier deadline.
+   *
+   * @generated from field: int64 time_unix_ms = 8;
+   */
+  timeUnixMs: bigint;
 };
 
 /**

@@ -1,0 +1,147 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/base/must"
+	ts "tidewater.example/megablock/internal/base/typescripttest"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+// withKeys returns a network of the newest format, with histories. Each of its heights takes a second.
+func withKeys(t *testing.T) *network {
+	n := &network{Chain: apitest.NewChainOf(t, genesis.NewestFormat, 1, 1, 1, 1), t: t}
+	n.Indexed = true
+	for i := range n.Genesis.Validators {
+		n.nodes = append(n.nodes, n.Serve(i, nil))
+		n.Genesis.Validators[i].API = n.nodes[i].URL
+	}
+	n.Adopt(0, 1, 2, 3)
+	n.pass(genesis.FirstNotice)
+	return n
+}
+
+func (n *network) in(d time.Duration) time.Time { return time.Unix(int64(n.Height()), 0).Add(d) }
+
+// order commits a height with a keyed payment.
+func (n *network) order(plan apitest.Plan, key string, deadline time.Time, legs ...format.Leg) {
+	d := format.Draft{Genesis: n.Genesis.Hash(), Expiry: n.Height() + 2, Legs: legs}
+	d.Once.Key, d.NotAfter = key, deadline.UnixMilli()
+	n.Offer(must.Get(d.Sign(apitest.Key)))
+	n.Commit(plan)
+}
+
+// wantPayment asks both clients.
+func (n *network) wantPayment(t *testing.T, key string, deadline time.Time, want client.PaymentState) {
+	t.Helper()
+	if fate := must.Get(n.client().Payment(t.Context(), payer, key, deadline, client.ReadOptions{Route: fromFirst})); fate.State != want {
+		t.Errorf("%s at height %d is %s, want %s: %+v", key, n.Height(), fate.State, want, fate)
+	}
+	ts.Concludes(t, fmt.Sprintf(`^"%s"$`, want), n.Genesis, 0, ts.Question{"payment", payer[:], key, deadline.UnixMilli()})
+}
+
+func TestEveryCopyOfAKeyedPaymentLearnsOfTheOneThatPaid(t *testing.T) {
+	t.Parallel()
+	n := withKeys(t)
+	n.Produce(pace)
+	payment, deadline := single, n.in(100*time.Hour)
+	payment.PayOnce("3f2b8c1e-7a54-4d0b-9c6e-1f0a2b3c4d5e", deadline)
+	first := must.Get(n.client().Pay(t.Context(), payment))
+	second := must.Get(n.client().Pay(t.Context(), payment))
+	if first.State != client.Paid || second.State != client.Paid || second.Entry.ID != first.Entry.ID || second.Copy.Outcome.Code != format.CodeDuplicate {
+		t.Errorf("the first is %+v, and the second %+v", first, second)
+	}
+	ts.Concludes(t, `^\["paid","`+first.Entry.ID.String()+`","rejected"\]$`, n.Genesis, 0, ts.Question{"pay", apitest.Sink, payment.Once.Key, deadline.UnixMilli()})
+	ts.Concludes(t, `^\["paid","\w+","applied"\]$`, n.Genesis, 0, ts.Question{"pay", apitest.Sink, "another", deadline.UnixMilli()})
+
+	payment.Memo = []byte("something else")
+	if _, err := n.client().Pay(t.Context(), payment); !errors.Is(err, client.ErrOtherPayment) {
+		t.Errorf("got %v", err)
+	}
+	ts.Concludes(t, "^OtherPayment", n.Genesis, 0, ts.Question{"pay", apitest.Notes, payment.Once.Key, deadline.UnixMilli()})
+	payment.PayOnce("too late", time.UnixMilli(1))
+	if fate := must.Get(n.client().Pay(t.Context(), payment)); fate.State != client.NotPaid || fate.Copy.Outcome.Code != format.CodeUntimely {
+		t.Errorf("got %+v", fate)
+	}
+}
+
+func TestAPaymentIsNotPaidOnlyOnceNoCopyCanRun(t *testing.T) {
+	t.Parallel()
+	n := withKeys(t)
+	deadline := n.in(5 * time.Second)
+	n.order(apitest.Plan{}, "rejected", deadline, client.Leg(apitest.Notes, "nonsense"))
+	n.wantPayment(t, "rejected", deadline, client.NotPaid)
+	n.wantPayment(t, "rejected", deadline.Add(time.Hour), client.PaymentOpen) // Its key is forgotten by then.
+	n.wantPayment(t, "lost", deadline, client.PaymentOpen)
+
+	// The application hangs beyond the deadline, and beyond the end of the key.
+	n.order(apitest.Plan{Stall: true}, "waits", deadline, sink)
+	for _, heights := range []int{10, 12 * 60} {
+		for range heights {
+			n.Commit(apitest.Plan{Stall: true})
+		}
+		n.wantPayment(t, "waits", deadline, client.PaymentOpen)
+		n.wantPayment(t, "lost", deadline, client.NotPaid)
+	}
+	n.Commit(apitest.Plan{})
+	n.wantPayment(t, "waits", deadline, client.Paid)
+	c := n.client()
+	fate := must.Get(c.Payment(t.Context(), payer, "waits", deadline, client.ReadOptions{}))
+	if at := must.Get(c.TimeOf(t.Context(), fate.Entry.Receipt, client.ReadOptions{})); at.After(deadline) {
+		t.Errorf("it took effect at %v, after %v", at, deadline)
+	}
+}
+
+func TestNoPaymentIsCalledUnpaidBecauseItsHeightIsPruned(t *testing.T) {
+	t.Parallel()
+	n := withKeys(t)
+	deadline := n.in(5 * time.Second)
+	n.order(apitest.Plan{}, "paid", deadline, sink)
+	n.pass(200)
+	n.Prune()
+	n.wantPayment(t, "paid", deadline, client.PaymentUnknown)
+	n.wantPayment(t, "lost", deadline, client.NotPaid) // by the keys that are remembered
+	n.pass(12 * 60)
+	n.wantPayment(t, "paid", deadline, client.PaymentUnknown)
+	n.wantPayment(t, "lost", deadline, client.PaymentUnknown)
+}
+
+func TestAKeyThatHasPaidStaysPaidBesideALaterRejection(t *testing.T) {
+	t.Parallel()
+	n := withKeys(t)
+	n.order(apitest.Plan{}, "k", n.in(time.Second), sink)
+	n.pass(12 * 60)
+	later := n.in(time.Second)
+	n.order(apitest.Plan{}, "k", later, client.Leg(apitest.Notes, "nonsense"))
+	n.wantPayment(t, "k", later, client.Paid)
+}
+
+func TestOneNodeCannotHaveAPaymentCalledUnpaid(t *testing.T) {
+	t.Parallel()
+	n := withKeys(t)
+	deadline := n.in(5 * time.Second)
+	n.order(apitest.Plan{}, "paid", deadline, sink)
+	n.order(apitest.Plan{Stall: true}, "waits", deadline, sink)
+	hide := lie(func(r *apiv1.GetHistoryResponse) { r.Entries, r.Done = nil, true })
+	deny := lie(func(r *apiv1.GetAccountResponse) {
+		r.KeyUsed, r.Settled, r.TimeUnixMs = false, true, deadline.UnixMilli()+1
+	})
+	n.corrupt(t, func(m proto.Message) { hide(m); deny(m) })
+	n.wantPayment(t, "paid", deadline, client.Paid)
+	n.wantPayment(t, "waits", deadline, client.PaymentOpen)
+	n.wantPayment(t, "unsent", deadline, client.PaymentOpen)
+
+	alone := n.clientOf(client.Endpoint{URL: n.Genesis.Validators[0].API})
+	if fate := must.Get(alone.Payment(t.Context(), payer, "paid", deadline, client.ReadOptions{})); fate.State != client.PaymentUnknown {
+		t.Errorf("by the liar's word alone it is %+v", fate)
+	}
+}
