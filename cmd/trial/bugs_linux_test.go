@@ -78,6 +78,7 @@ var bugs = []bug{
 	{name: "hidden-entry", workload: banked, api: hideEntries,
 		want: []finding{{record.RuleModel, "the subscriber of"}}},
 	{name: "none-among-banks", workload: banked},
+	{name: "none-among-payments", workload: paying},
 	{name: "lost-credit", workload: chartered, api: loseCredit,
 		want: []finding{{record.RuleModel, "the row of"}}},
 	{name: "unsent-transaction", workload: calm, client: sendBehindTheBack,

@@ -99,6 +99,7 @@ const (
 	calm      = "testdata/calm.json"
 	chartered = "testdata/chartered.json" // calm, for so many heights that the first charter comes into force
 	banked    = "testdata/banked.json"
+	paying    = "testdata/paying.json"
 	blackout  = "testdata/blackout.json"
 )
 

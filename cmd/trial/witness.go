@@ -17,7 +17,7 @@ func (p *part) newWitness(g *genesis.Genesis) (record.Witness, error) {
 		Genesis: g, Accounts: p.accounts.Addresses, Share: p.share, Shares: p.shares, Honest: rig.Honest(p.workload),
 		Now:  func() time.Duration { return p.timeline.Now() }, // there is no timeline yet
 		Lean: p.workload.Rate > leanRate || p.lean,
-		Log:  p.log, Cuts: p.workload.HasBanks(), Watched: p.workload.Watched(p.accounts.Addresses),
+		Log:  p.log, Cuts: p.workload.HasBanks() || p.workload.HasPayments(), Watched: p.workload.Watched(p.accounts.Addresses),
 	}
 	for index, node := range p.plan.Network.Nodes[:p.workload.Nodes()] {
 		if index >= p.workload.Validators {

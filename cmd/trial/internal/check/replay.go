@@ -156,6 +156,9 @@ func (r *replay) runBundles(block *megablock, p *probe) {
 		if height > id.Expiry() {
 			r.findings.violate(record.RuleOnce, "height %d ran the bundle %s after its expiry, %d", height, id, id.Expiry())
 		}
+		if s := bundle.tx.Sections(); s.HasTimes() && block.manifest.Time > s.NotAfter {
+			r.findings.violate(record.RuleOnce, "height %d ran the bundle %s at %d, after its deadline of %d", height, id, block.manifest.Time, s.NotAfter)
+		}
 		effect := r.run(block, bundle, entry.Bundle.Ordered, height, block.manifest.Time)
 		for _, leg := range bundle.tx.Legs[:legsRun(bundle)] {
 			if part, known := r.genesis.Part(leg.App); known {

@@ -1,10 +1,12 @@
 package check
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"tidewater.example/megablock/cmd/trial/internal/model"
+	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
@@ -73,4 +75,51 @@ func TestATableIsFullExactlyWhenTheModelHasCountedItsRows(t *testing.T) {
 			t.Errorf("with %d rows opened, the checker finds %v", firstRefused, found)
 		}
 	}
+}
+
+// Each story is some heights with one keyed payment each. The node with the bug queues the last, where ordering must end it.
+func TestOrderingThatMishandlesAKeyIsCaught(t *testing.T) {
+	const minute = 60_000
+	type height struct {
+		time, deadline int64
+		legs           int
+		ended          string // at ordering
+		expires        int    // an earlier height, whose bundle ends unrun
+	}
+	for bug, story := range map[string][]height{
+		"keys that a restart loses":              {{time: 1, deadline: minute}, {time: 9 * minute, deadline: 10 * minute, ended: "duplicate"}},
+		"a duplicate that does not move the end": {{time: 1, deadline: minute}, {time: 2, deadline: 90 * minute, ended: "duplicate"}, {time: 80 * minute, deadline: 90 * minute, ended: "duplicate"}},
+		"a key that is given back once it is another's": {
+			{time: 1, deadline: minute, legs: 1}, {time: 60 * minute, deadline: 61 * minute, expires: 1}, {time: 60 * minute, deadline: 61 * minute, ended: "duplicate"},
+		},
+		"a payment that is ordered after its deadline": {{time: minute + 1, deadline: minute, ended: "untimely"}},
+	} {
+		for _, planted := range []bool{false, true} {
+			s, ids := newStory(t, nil), []format.ID{{}}
+			for i, h := range story {
+				d := format.Draft{Salt: uint64(i), Expiry: 3, Legs: slices.Repeat([]format.Leg{{App: "ledger"}}, 1+h.legs)}
+				d.Once.Key, d.NotAfter = "k", h.deadline
+				tx := must.Get(d.Blank(format.Address{1}))
+				block := &megablock{commit: &commit{manifest: &format.Manifest{Height: format.Height(i + 1), Time: h.time}}, cut: []*format.Tx{tx}}
+				if ids = append(ids, tx.ID); h.expires > 0 {
+					block.unrun = []format.Result{{ID: ids[h.expires], Outcome: format.Outcome{Status: format.Expired, Code: format.CodeExpired}}}
+				}
+				if h.ended != "" && (!planted || i < len(story)-1) {
+					block.unrun = []format.Result{{ID: tx.ID, Outcome: format.Reject(0, h.ended, "")}}
+				}
+				s.replay.order(block)
+			}
+			if found := s.findings.all().Violations; planted != (len(found) > 0) {
+				t.Errorf("%s, planted being %t: the checker finds %v", bug, planted, found)
+			}
+		}
+	}
+}
+
+func TestARefusalForTheRoomOfKeysThatIsThereIsCaught(t *testing.T) {
+	s, d := newStory(t, nil), format.Draft{Expiry: 1, Legs: []format.Leg{{App: "ledger"}}, Sections: format.Sections{NotAfter: 1, Once: format.Once{Key: "k"}}}
+	tx := must.Get(d.Blank(format.Address{1}))
+	refusal := format.Result{ID: tx.ID, Outcome: format.Outcome{Status: format.Refused, Code: format.CodeBacklog, Reason: "too many idempotency keys are remembered"}}
+	s.replay.order(&megablock{commit: &commit{manifest: &format.Manifest{Height: 1}}, cut: []*format.Tx{tx}, unrun: []format.Result{refusal}})
+	s.want(record.RuleModel, "no room for the key")
 }

@@ -3,25 +3,23 @@ package load
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"crypto/sha512"
 	"encoding/binary"
 	"runtime"
 	"sync"
 
 	"filippo.io/edwards25519"
-	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"tidewater.example/megablock/cmd/trial/internal/schedule"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/format"
 )
 
-// Accounts are the accounts at genesis: the workload's, then the carriers of
-// its spikes. Each takes 64 bytes.
+// Accounts are the accounts at genesis: the workload's, then the carriers of its spikes,
+// and then its payers that have several keys. Each with a key takes 64 bytes.
 type Accounts struct {
 	Addresses []format.Address
 	scalars   []edwards25519.Scalar // the private keys, as a [pen] wants them
-	secret    [32]byte
+	root      [32]byte
 }
 
 // NewAccounts derives the accounts from the workload's seed, on all cores.
@@ -33,20 +31,40 @@ func NewAccounts(w *workload.Workload) *Accounts {
 	for worker, of := 0, runtime.GOMAXPROCS(0); worker < of; worker++ {
 		workers.Go(func() {
 			for i := worker * count / of; i < (worker+1)*count/of; i++ {
-				seed := a.seed(i)
-				a.Addresses[i] = format.Address(voi.NewKeyFromSeed(seed[:])[ed25519.SeedSize:])
-				expanded := sha512.Sum512(seed[:])
-				sized(a.scalars[i].SetBytesWithClamping(expanded[:32]))
+				key := secretOf(a.seed(i))
+				a.Addresses[i], a.scalars[i] = key.address, key.scalar
 			}
 		})
 	}
 	workers.Wait()
+	a.addPayers(w)
 	return a
+}
+
+// addPayers adds those that are no key's own account. Streams may share some.
+func (a *Accounts) addPayers(w *workload.Workload) {
+	added := map[format.Address]bool{}
+	for _, name := range w.StreamNames() {
+		payments := w.Streams[name].Payments
+		if payments == nil || payments.Signers == nil {
+			continue
+		}
+		payers := newRoll(w, payments, a)
+		for n := range payers.count {
+			if party, _ := payers.payer(n); len(party.Policy.Keys) > 1 && !added[party.Account] {
+				a.Addresses, added[party.Account] = append(a.Addresses, party.Account), true
+			}
+		}
+	}
+}
+
+func (a *Accounts) secret(account int) secret {
+	return secret{a.scalars[account], a.Addresses[account]}
 }
 
 func (a *Accounts) seed(account int) [ed25519.SeedSize]byte {
 	var input [40]byte
-	copy(input[:], a.secret[:])
+	copy(input[:], a.root[:])
 	binary.BigEndian.PutUint64(input[32:], uint64(account))
 	return sha256.Sum256(input[:])
 }

@@ -1,8 +1,8 @@
 package load
 
 import (
+	"bytes"
 	"context"
-	"crypto/ed25519"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -18,38 +18,20 @@ import (
 // A bank is an account of two in three keys. It has four, and replaces one at a time.
 type bank struct {
 	account    format.Address
-	keys       [4]ed25519.PrivateKey
+	keys       [4]secret
 	generation int
 	reference  uint64
 	last       intent // its last deal
 }
 
-// A signing is what a transaction needs beyond its sender's key.
-type signing struct {
-	format.Sections
-	cosigners []ed25519.PrivateKey // of party 0; the sender seals for party 1, if there is one
-}
-
-// seal returns a draft with the signing's sections and seals.
-func (s *signing) seal(d format.Draft, sender ed25519.PrivateKey) format.Draft {
-	if s == nil {
-		return d
-	}
-	d.Sections = s.Sections
-	for _, key := range s.cosigners {
-		d.Seals = append(d.Seals, d.Seal(0, format.AddressOf(sender), key))
-	}
-	if len(d.Parties) > 1 {
-		d.Seals = append(d.Seals, d.Seal(1, format.AddressOf(sender), sender))
-	}
-	return d
-}
-
 // signing has the bank act with the keys of a generation. The key that the next one drops is among those that seal.
 func (b *bank) signing(generation int) *signing {
 	keys := slices.Concat(b.keys[:], b.keys[:])[generation%len(b.keys):]
-	policy, _ := format.NewPolicy(2, format.AddressOf(keys[0]), format.AddressOf(keys[1]), format.AddressOf(keys[2])) // They differ.
-	return &signing{format.Sections{Parties: []format.Party{{Account: b.account, Policy: policy}}, Actors: []uint8{0}}, keys[:2]}
+	policy := format.Policy{Threshold: 2, Keys: []format.Address{keys[0].address, keys[1].address, keys[2].address}}
+	slices.SortFunc(policy.Keys, func(a, b format.Address) int { return bytes.Compare(a[:], b[:]) })
+	s := &signing{Sections: format.Sections{Actors: []uint8{0}}}
+	s.act(format.Party{Account: b.account, Policy: policy}, keys[:2]...)
+	return s
 }
 
 func (d *drawer) bank() *bank {
@@ -58,8 +40,7 @@ func (d *drawer) bank() *bank {
 	}
 	b := new(bank)
 	for i := range b.keys {
-		seed := format.Sum(binary.BigEndian.AppendUint64(nil, d.rand.Uint64()))
-		b.keys[i] = ed25519.NewKeyFromSeed(seed[:])
+		b.keys[i] = secretOf(format.Sum(binary.BigEndian.AppendUint64(nil, d.rand.Uint64())))
 	}
 	b.account = b.signing(0).Parties[0].Policy.Lock()
 	d.banks = append(d.banks, b)
@@ -69,7 +50,7 @@ func (d *drawer) bank() *bank {
 // banking draws a request of a bank, which a customer sends.
 func (d *drawer) banking(at time.Duration) intent {
 	b, t := d.bank(), d.transaction(d.senders.Pick(d.rand, at), traffic.NoFailure)
-	t.apps = workload.AppsOf(workload.App(traffic.Ledger))
+	t.apps, t.mayFail = workload.AppsOf(workload.App(traffic.Ledger)), true
 	switch chance := d.rand.Float64(); {
 	case b.reference > 0 && chance < d.Banks.ResendShare: // as a client does that has crashed, and knows no ID
 		t.sender, t.legs, t.signing = b.last.sender, b.last.legs, b.last.signing
@@ -89,10 +70,7 @@ func (d *drawer) deal(b *bank, t *intent, at time.Duration) {
 	if generation > 0 && d.rand.Float64() < d.Banks.RekeyShare {
 		generation-- // Whoever has the old keys tries them.
 	}
-	customer, payee := d.accounts[t.sender], d.accounts[d.targets.Pick(d.rand, at)]
-	if watched := d.watched; len(watched) > 0 {
-		payee = watched[d.rand.IntN(len(watched))]
-	}
+	customer, payee := d.keys.secret(t.sender), d.accounts[d.payee(at)]
 	amount, usd := 2+d.rand.Uint64N(500), format.Text("USD")
 	t.legs = []format.Leg{
 		client.Leg("ledger", "withdraw", usd, format.Uint(amount)),
@@ -101,7 +79,8 @@ func (d *drawer) deal(b *bank, t *intent, at time.Duration) {
 	}
 	b.reference++
 	t.signing = b.signing(generation)
-	t.signing.Parties, t.signing.Actors, t.signing.Reference = append(t.signing.Parties, format.OneKey(customer).Party()), []uint8{1, 1, 0}, b.reference
+	t.signing.act(format.OneKey(customer.address).Party(), customer)
+	t.signing.Actors, t.signing.Reference = []uint8{1, 1, 0}, b.reference
 	if d.rand.Float64() < d.Banks.OfflineShare {
 		const farFuture = 4102444800_000
 		if t.signing.NotAfter = farFuture; d.rand.IntN(50) == 0 {

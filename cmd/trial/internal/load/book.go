@@ -3,6 +3,7 @@ package load
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -99,6 +100,9 @@ func (b *book) answered(r *request, a answer, now time.Duration) {
 		b.recent.Answered++
 		b.recent.Latency.Add(now - r.due)
 		b.phases[r.worker.phase].routes.Add(r.firstTried, a.proposer, now-r.due)
+	}
+	if a.outcome.Status == format.Rejected {
+		r.cell.Reject(strings.Clone(a.outcome.Code), 1)
 	}
 	if r.builtToSucceed() {
 		if r.cell.Sound++; a.outcome.Status == format.Rejected {

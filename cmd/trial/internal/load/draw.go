@@ -30,6 +30,7 @@ type intent struct {
 	flaw    flaw
 	copies  []duplicate
 	signing *signing // or nil
+	mayFail bool     // it may be a duplicate, or come too late
 
 	// Or a read:
 	read workload.ReadKind
@@ -112,7 +113,10 @@ type drawer struct {
 	reads            weighted[workload.ReadKind]
 
 	accounts, watched []format.Address
+	everyone          int // how many of the accounts are the workload's own
 	banks             []*bank
+	gateway           *gateway
+	keys              *Accounts
 
 	// An arrival is one request, or the whole group of a race.
 	arrivalsPerRequest float64
@@ -125,7 +129,7 @@ func newDrawer(w *workload.Workload, s workload.Stream, phase string, accounts [
 		Stream: s, rand: r, maker: traffic.New(accounts, r), validators: w.Validators,
 		senders: w.Picker(s.Senders, "senders"), targets: w.Picker(s.Targets, "targets"),
 		mix: weigh(s.Mix), reads: weigh(s.Reads), arrivalsPerRequest: 1,
-		accounts: accounts, watched: w.Watched(accounts),
+		accounts: accounts, watched: w.Watched(accounts), everyone: w.Accounts,
 	}
 	d.entry, _ = w.Members(s.Entry, phase)
 	for i := 0; s.Entry.OfFollowers() && i < len(d.entry); i++ {
@@ -157,6 +161,8 @@ func (d *drawer) arrival(intents []intent, at time.Duration) []intent {
 		return append(intents, d.question(at))
 	case d.Banks != nil:
 		return append(intents, d.banking(at))
+	case d.Payments != nil:
+		return append(intents, d.payment(at))
 	case d.rand.Float64() < d.raceChance:
 		race, order := d.rand.Uint64()|1, d.rand.Perm(len(d.entry))
 		for i, leg := range d.maker.Race(d.Races.Ways) {

@@ -10,12 +10,13 @@ import (
 // How many ranges of references an account has room for after a cut, and within one.
 const rangesKept, rangesInCut = 16, 256
 
-// Signers follows accounts' keys and references, as docs/reference/charter.md has them. It leaves rows
+// Signers follows accounts' keys, references and idempotency keys, as docs/reference/charter.md has them. It leaves rows
 // to [Credit], and knows no node leg but lock.
 type Signers struct {
 	locks, relocked map[format.Address]format.Address // before the cut, and by it
 	books           map[format.Address]*references
 	touched         []*references // by the cut
+	keys            keys
 }
 
 // references are the numbers that an account has used from its floor up, as spans that do not touch.
@@ -28,14 +29,14 @@ type span struct{ first, last uint64 }
 
 // NewSigners returns those of the genesis.
 func NewSigners() *Signers {
-	return &Signers{locks: map[format.Address]format.Address{}, relocked: map[format.Address]format.Address{}, books: map[format.Address]*references{}}
+	return &Signers{locks: map[format.Address]format.Address{}, relocked: map[format.Address]format.Address{}, books: map[format.Address]*references{}, keys: keys{ends: map[[16]byte]int64{}}}
 }
 
 // Concern reports whether ordering could have more to say of a transaction than where it goes.
 func (s *Signers) Concern(tx *format.Tx) bool {
 	_, relocked := s.locks[tx.Sender()]
 	_, locks := newLock(tx)
-	return relocked || locks || tx.Sections().Parties != nil || tx.Sections().Reference != 0
+	return relocked || locks || tx.Sections().Parties != nil || tx.Sections().Reference != 0 || tx.Sections().Once.Key != ""
 }
 
 func newLock(tx *format.Tx) (format.Address, bool) {
@@ -104,6 +105,9 @@ func (s *Signers) Order(tx *format.Tx, time int64) (_ format.Outcome, ended bool
 	if sections.NotAfter != 0 && (time < sections.NotBefore || time > sections.NotAfter) {
 		return format.Reject(0, "untimely", ""), true
 	}
+	if sections.Once.Key != "" && !s.keys.use(tx, time) {
+		return format.Reject(0, "duplicate", ""), true
+	}
 	if n := sections.Reference; n != 0 {
 		switch book := s.open(holder(tx)); {
 		case n < book.floor:
@@ -123,8 +127,12 @@ func (s *Signers) Order(tx *format.Tx, time int64) (_ format.Outcome, ended bool
 	return format.Outcome{}, locks
 }
 
-// Free gives back the reference of a bundle that has ended unrun.
-func (s *Signers) Free(tx *format.Tx) {
+// Free gives back the reference or the idempotency key of a bundle that has ended unrun, at a time in Unix milliseconds.
+func (s *Signers) Free(tx *format.Tx, time int64) {
+	if tx.Sections().Once.Key != "" {
+		s.keys.free(tx, time)
+		return
+	}
 	book, n := s.open(holder(tx)), tx.Sections().Reference
 	if i := book.find(n); i >= 0 {
 		halves := []span{{book.spans[i].first, n - 1}, {n + 1, book.spans[i].last}}

@@ -39,9 +39,10 @@ type Tally struct {
 	Sent     uint64
 	Attempts uint64 // every sending of them: first attempts, hedges and retries
 	Answered uint64
-	Refused  uint64 // got a refusal, and never an answer
-	Sound    uint64 // answered transactions that were not built to fail
-	Rejected uint64 // those of the sound ones that failed all the same
+	Refused  uint64            // got a refusal, and never an answer
+	Sound    uint64            // answered transactions that were not built to fail
+	Rejected uint64            // those of the sound ones that failed all the same
+	Codes    map[string]uint64 // of the answers that are rejections
 	Latency  Histogram
 }
 
@@ -53,7 +54,18 @@ func (t *Tally) Merge(other Tally) {
 	t.Refused += other.Refused
 	t.Sound += other.Sound
 	t.Rejected += other.Rejected
+	for code, count := range other.Codes {
+		t.Reject(code, count)
+	}
 	t.Latency.Merge(other.Latency)
+}
+
+// Reject counts answers that are rejections with a code.
+func (t *Tally) Reject(code string, count uint64) {
+	if t.Codes == nil {
+		t.Codes = map[string]uint64{}
+	}
+	t.Codes[code] += count
 }
 
 // Quantile returns a quantile of latency in milliseconds, which is infinite

@@ -3,6 +3,7 @@ package report
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -67,6 +68,9 @@ func (r *run) requestLimits(p int, c workload.Check) (results []Check) {
 	}
 	if c.MaxAttempts != nil {
 		results = append(results, atMost("max_attempts", *c.MaxAttempts, attempts))
+	}
+	for _, code := range slices.Sorted(maps.Keys(c.MaxCodes)) {
+		results = append(results, atMost("max_codes "+code, c.MaxCodes[code], float64(t.Codes[code])/float64(max(t.Answered, 1))))
 	}
 	window := span{r.spans[p].from + c.Skip.Duration(), r.spans[p].to}
 	if c.MinGoodput != nil {

@@ -39,6 +39,7 @@ func (r *run) phase(p int) Phase {
 		BundleP99: Number(bundles.Quantile(0.99)), ReadP99: Number(reads.Quantile(0.99)),
 		Heights: heights, BlockInterval: ratio(float64((window.to - window.from).Milliseconds()), float64(heights)),
 		Memory: Number(r.peakMemory(window)), Stages: r.stages(p), Setbacks: map[string]uint64{},
+		Codes: tally(r.requests(p, 0), func(record.Class) bool { return true }).Codes,
 	}
 	if whole, node := r.cpu(window); len(whole) > 0 {
 		perTx := func(millis Number) Number { return ratio(1000*float64(millis), count(receipts, window)) }

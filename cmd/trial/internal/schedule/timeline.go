@@ -53,6 +53,9 @@ func (t *Timeline) extend() {
 // Now returns the time into the run, which is negative before it.
 func (t *Timeline) Now() time.Duration { return time.Since(t.start) }
 
+// Start returns when the first phase begins.
+func (t *Timeline) Start() time.Time { return t.start }
+
 // At converts a clock reading to a time into the run.
 func (t *Timeline) At(when time.Time) time.Duration { return when.Sub(t.start) }
 

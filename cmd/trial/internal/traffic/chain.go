@@ -54,7 +54,7 @@ func (c *chain) needsUSD(i int) bool {
 }
 
 func (c *chain) source(target int, fail bool) format.Leg {
-	app, amount := c.shape[0], choose(fail, tooMuch, c.amount)
+	app, amount := c.shape[0], choose(fail, TooMuch, c.amount)
 	switch {
 	case app.hasTill():
 		return c.earn(app, target, amount)
@@ -86,7 +86,7 @@ func (c *chain) take(i, target int, fail bool) format.Leg {
 	portion := c.rest()
 	switch {
 	case fail:
-		portion = format.Uint(tooMuch)
+		portion = format.Uint(TooMuch)
 	case i < len(c.shape)-1:
 		cut := c.between(1, 5)
 		portion, c.amount = format.Uint(cut), c.amount-cut
@@ -103,4 +103,4 @@ func (c *chain) rest() format.Value {
 	return choose(c.swapped, format.Text("all"), format.Uint(c.amount))
 }
 
-func least(fail bool) format.Value { return format.Uint(choose[uint64](fail, tooMuch, 10)) }
+func least(fail bool) format.Value { return format.Uint(choose[uint64](fail, TooMuch, 10)) }

@@ -21,7 +21,7 @@ func (m *Maker) ledger(sender, target int, fail bool) format.Leg {
 	const issuer = 0
 	switch {
 	case fail:
-		return Ledger.call("transfer", to, coin, format.Uint(tooMuch))
+		return Ledger.call("transfer", to, coin, format.Uint(TooMuch))
 	case !m.oneIn(100):
 		return Ledger.call("transfer", to, coin, amount)
 	case sender == issuer:
@@ -34,7 +34,7 @@ func (m *Maker) exchange(target int, fail bool) format.Leg {
 	pool, amount := number(target%pools), m.amount()
 	switch {
 	case fail || !m.oneIn(5):
-		sold, least := asset(choose(m.oneIn(2), usd, foreignAsset(target))), choose(fail, tooMuch, amount/10)
+		sold, least := asset(choose(m.oneIn(2), usd, foreignAsset(target))), choose(fail, TooMuch, amount/10)
 		return Exchange.call("trade", pool, sold, format.Uint(amount), format.Uint(least))
 	case m.oneIn(2):
 		return Exchange.call("add", pool, format.Uint(amount), format.Uint(10*amount), format.Uint(10*amount))

@@ -64,8 +64,8 @@ const (
 	maxTip  = 1000
 )
 
-// tooMuch is more than any balance, purse or pool holds.
-const tooMuch = 1 << 63
+// TooMuch is more than any balance, purse or pool holds.
+const TooMuch = 1 << 63
 
 // A Maker makes legs. It serves one goroutine. Senders and targets are indices
 // into its accounts.
