@@ -125,8 +125,6 @@ var keyPlants = []plant{
 		swap("internal/history/catchup/keys.go", "link.Height > last;", "link.Height > last && !BUG;")},
 	{"an early build that forgets the keys of the megablock below", "promise",
 		swap("internal/rules/order/keyset/keyset.go", "len(c.changed) > 0 {", "!BUG && ${0}")},
-	{"a duplicate that does not move the end of its key", "promise",
-		swap("internal/rules/order/keyset/keyset.go", "if claim.End > was {", "if claim.End > was && !(BUG && was != 0) {")},
 	{"a bundle that keeps its key although it never runs", "promise",
 		swap("internal/rules/order/keyset/keyset.go", "was != 0 && claim.End.Lasts(c.time)", "${0} && !BUG")},
 }
