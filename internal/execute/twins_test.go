@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -111,6 +112,7 @@ var twinnings = map[string]struct{ both, one func(s *oddity.Specimen) }{
 	"Reference": {one: func(s *oddity.Specimen) { s.Reference = 1 + s.Salt }},
 	"NotBefore": {both: withTimes, one: func(s *oddity.Specimen) { s.NotBefore++ }},
 	"NotAfter":  {both: withTimes, one: func(s *oddity.Specimen) { s.NotAfter++ }},
+	"Once":      {both: withKey, one: func(s *oddity.Specimen) { s.Once.Keep++ }},
 }
 
 // actFor has the first leg act for the first of some founders, and the second for the last.
@@ -127,6 +129,11 @@ func withTimes(s *oddity.Specimen) {
 	s.Reference, s.NotBefore, s.NotAfter = 1+s.Salt, 1, 1<<50
 }
 
+func withKey(s *oddity.Specimen) {
+	began := vaultGenesis(1).Time
+	s.Once.Key, s.NotBefore, s.NotAfter = fmt.Sprint(s.Salt), began.Add(-time.Hour).UnixMilli(), began.Add(time.Hour).UnixMilli()
+}
+
 // A field that a draft gains fails this until it has twins.
 func TestTwinsThatDifferInAnyOneFieldGetTheirOwnResults(t *testing.T) {
 	t.Parallel()
@@ -141,7 +148,11 @@ func TestTwinsThatDifferInAnyOneFieldGetTheirOwnResults(t *testing.T) {
 		for _, powers := range [][]int64{{1}, {4, 3, 2, 1}} {
 			t.Run(fmt.Sprint(field.Name, powers), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					c := newCharteredCluster(t, powers...)
+					g := vaultGenesis(len(powers))
+					if field.Name == "Once" {
+						g.Format = genesis.Format4
+					}
+					c := charter(t, g, powers...)
 					bundle := func(first string, changed bool) *format.Tx {
 						s := oddity.Specimen{Draft: c.draft(leg("a", first, 0, 0), leg("b", "touch", 0, 0))}
 						if change.both != nil {
