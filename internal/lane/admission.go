@@ -50,7 +50,7 @@ func (l *Lanes) checkGroup(ctx context.Context, txs []*format.Tx, verdicts []err
 	select {
 	case <-s.done:
 	case c := <-l.admitters:
-		c.admit(l.takeSubmissions(s))
+		c.admit(l.takeSubmissions(s), l.makesHints.Load())
 		l.admitters <- c
 	case <-ctx.Done():
 		if l.withdraw(s) {
@@ -95,15 +95,16 @@ func (l *Lanes) withdraw(s *submission) bool {
 	return place >= 0
 }
 
-func (c *checker) admit(group []*submission) {
+func (c *checker) admit(group []*submission, hinted bool) {
 	var txs []*format.Tx
 	for _, s := range group {
 		txs = append(txs, s.txs...)
 	}
-	right, hints := c.each(txs)
+	right, hints := c.each(txs, hinted)
 	for _, s := range group {
-		s.right, s.hints = right, hints
-		right, hints = right[len(s.txs):], hints[len(s.txs):]
+		if s.right, right = right, right[len(s.txs):]; hinted {
+			s.hints, hints = hints, hints[len(s.txs):]
+		}
 		close(s.done)
 	}
 }

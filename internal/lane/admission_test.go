@@ -12,9 +12,9 @@ import (
 // A slowVerifier takes a millisecond for any group.
 type slowVerifier struct{ Verifier }
 
-func (v slowVerifier) Each(claims []format.Claim) ([]bool, []signature.Hint) {
+func (v slowVerifier) Each(claims []format.Claim, hinted bool) ([]bool, []signature.Hint) {
 	time.Sleep(time.Millisecond)
-	return v.Verifier.Each(claims)
+	return v.Verifier.Each(claims, hinted)
 }
 
 func TestOneSubmissionIsCheckedOnSeveralCores(t *testing.T) {

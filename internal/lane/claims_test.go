@@ -9,10 +9,17 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/lane/signature"
 )
 
 // A copy with a broken seal or path has the ID and the signature of one that is proven.
 func TestEveryClaimIsChecked(t *testing.T) {
+	for _, variant := range signature.Available() {
+		t.Run(variant.String(), func(t *testing.T) { checkEveryClaim(t, variant) })
+	}
+}
+
+func checkEveryClaim(t *testing.T, variant signature.Variant) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	sender := format.AddressOf(key)
 	plain := format.Draft{Legs: []format.Leg{{App: "a"}}}
@@ -26,7 +33,8 @@ func TestEveryClaimIsChecked(t *testing.T) {
 	d.Seals[0].Signature[0] ^= 1
 	brokenSeal := must.Get(d.Assemble(sender, path, right[0].Signature()))
 
-	l := &Lanes{proven: &proven{slots: make([]format.Hash, provenSlots)}, metrics: newMetrics(nil), newVerifier: realVerifier}
+	l := &Lanes{proven: &proven{slots: make([]format.Hash, provenSlots)}, metrics: newMetrics(nil), variant: variant}
+	l.newVerifier = l.realVerifier
 	c := l.newChecker()
 	all := func(txs []*format.Tx) bool { return c.all([]*held{{Batch: &format.Batch{Txs: txs}}}) }
 	if !all(right) || len(c.unknown) != 2 {
@@ -35,9 +43,15 @@ func TestEveryClaimIsChecked(t *testing.T) {
 	for _, broken := range []*format.Tx{brokenSeal, brokenPath} {
 		mixed := []*format.Tx{right[0], broken, right[1]}
 		accepted := all(mixed)
-		if each, _ := c.each(mixed); accepted || !slices.Equal(each, []bool{true, false, true}) {
+		if each, _ := c.each(mixed, true); accepted || !slices.Equal(each, []bool{true, false, true}) {
 			t.Errorf("accepted %x", broken.Bytes)
 		}
+	}
+	// Plain transactions need not be remembered, and lie among those that are.
+	alone := must.Get(plain.Sign(key))
+	mixed := []*format.Tx{right[0], alone, brokenSeal, forged(alone), right[1], brokenSeal, alone}
+	if each, _ := c.each(mixed, false); !slices.Equal(each, []bool{true, true, false, false, true, false, true}) || all(mixed[3:5]) || !all(mixed[:2]) {
+		t.Errorf("the verdicts are %v", each)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/lane/signature"
+	"tidewater.example/megablock/internal/mesh"
 )
 
 // hinted has the stage's other node admit transactions, and returns their batch and its hints.
@@ -36,7 +37,7 @@ func TestHintsReachTheClaimsThatTheyAreForAndGoWithTheCheck(t *testing.T) {
 		synctest.Wait()
 		c, h := s.newChecker(), s.pool.all[b.Digest]
 		c.sift(h)
-		_, want := signature.NewVerifier().Each(c.unknown)
+		_, want := signature.NewVerifier(signature.Library, nil).Each(c.unknown, true)
 		if len(want) != 4 || !slices.EqualFunc(c.hints, want, func(got *signature.Hint, want signature.Hint) bool { return got != nil && *got == want }) {
 			t.Error("a claim has no hint, or another's")
 		}
@@ -105,4 +106,27 @@ func TestALinkCarriesHintsOnlyIfItHasRoom(t *testing.T) {
 	if _, hinted := delayedShare(0.8, true); hinted < 0.99 {
 		t.Errorf("a starved peer, whose replies are late, has hints for %.2f of the time", hinted)
 	}
+}
+
+func TestHintsAreMadeAndSentOnlyForValidatorsThatWantThem(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		for _, variant := range []signature.Variant{signature.Library, signature.AVX2, signature.IFMA} {
+			s.source.variant = variant // Nothing is checked with it.
+			said := parseProbeReply(must.Get(s.source.answerReminder(t.Context(), 1, encodeReminder(nil))))
+			if said != (probeReply{declinesHints: variant == signature.IFMA}) {
+				t.Errorf("with %v it says %+v", variant, said)
+			}
+		}
+		l := s.source
+		links := slices.Repeat([]linkState{{up: true}}, 4)
+		l.hintRooms[1].declined, l.hintRooms[3].declined = true, true
+		if !l.areHintsWanted(links) || !slices.Equal(l.unhinted(), []mesh.Peer{1, 3}) {
+			t.Errorf("it makes none, or leaves out %v", l.unhinted())
+		}
+		links[2].up = false
+		l.makesHints.Store(l.areHintsWanted(links))
+		if _, hints := s.hinted(t, newTxsFor(s.genesisHash, 3)); hints != nil {
+			t.Error("it makes hints that only an absent validator wants")
+		}
+	})
 }

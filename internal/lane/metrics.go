@@ -14,6 +14,7 @@ type metrics struct {
 	fetchedBytes, servedBytes     prometheus.Counter
 	vouched, overShare            prometheus.Counter
 	unordered, owed, tardy        prometheus.Gauge
+	verifierFaults                prometheus.Counter
 	verifySeconds                 prometheus.Histogram
 }
 
@@ -27,18 +28,19 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Name: prefix + "submitted_total", Help: "Transactions submitted.",
 	}, []string{"verdict"})
 	return &metrics{
-		admitted:     verdicts.WithLabelValues("admitted"),
-		overloaded:   verdicts.WithLabelValues("overloaded"),
-		overShare:    verdicts.WithLabelValues("over_share"),
-		refused:      verdicts.WithLabelValues("refused"),
-		handedOff:    counter("handed_off_total", "Transactions handed to other lanes."),
-		signatures:   counter("signatures_total", "Signatures verified."),
-		invalid:      counter("invalid_batches_total", "Batches that were malformed or held a bad transaction."),
-		overCredit:   counter("over_credit_batches_total", "Batches dropped because their lane had no credit."),
-		resent:       counter("resent_batches_total", "Our batches sent again to a peer that may have lost them."),
-		fetchedBytes: counter("fetched_bytes_total", "Bytes fetched from peers."),
-		servedBytes:  counter("served_bytes_total", "Bytes that peers fetched from us."),
-		vouched:      counter("vouched_total", "Transactions whose signatures were taken on others' word."),
+		admitted:       verdicts.WithLabelValues("admitted"),
+		overloaded:     verdicts.WithLabelValues("overloaded"),
+		overShare:      verdicts.WithLabelValues("over_share"),
+		refused:        verdicts.WithLabelValues("refused"),
+		handedOff:      counter("handed_off_total", "Transactions handed to other lanes."),
+		signatures:     counter("signatures_total", "Signatures verified."),
+		verifierFaults: counter("verifier_faults_total", "Times that the library has overruled the vector verifier."),
+		invalid:        counter("invalid_batches_total", "Batches that were malformed or held a bad transaction."),
+		overCredit:     counter("over_credit_batches_total", "Batches dropped because their lane had no credit."),
+		resent:         counter("resent_batches_total", "Our batches sent again to a peer that may have lost them."),
+		fetchedBytes:   counter("fetched_bytes_total", "Bytes fetched from peers."),
+		servedBytes:    counter("served_bytes_total", "Bytes that peers fetched from us."),
+		vouched:        counter("vouched_total", "Transactions whose signatures were taken on others' word."),
 		owed: factory.NewGauge(prometheus.GaugeOpts{
 			Name: prefix + "owed_weight", Help: "Weight, about bytes, that was taken on others' word and is not checked yet.",
 		}),

@@ -172,7 +172,7 @@ func (l *Lanes) depart(withVote bool) {
 			l.tellWithBatch()
 		}
 		if hints != nil {
-			l.broadcast(hintsTopic, hints, l.fullLinks()...)
+			l.broadcast(hintsTopic, hints, l.unhinted()...)
 		}
 		l.broadcast(batchTopic, message)
 		s.last, s.left, s.unstored = h.Batch, now, append(s.unstored, h)

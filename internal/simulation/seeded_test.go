@@ -89,7 +89,7 @@ func byBirth(children map[canceler]int) []canceler {
 // heights reaches what they guard, and a node starts without clearing 14 MB.
 // Their files are relative to the module.
 var scaleEdits = []edit{
-	constant("internal/lane/signature/signature.go", "cachedKeys", "1 << 2"),
+	constant("internal/lane/signature/library.go", "cachedKeys", "1 << 2"),
 	constant("internal/lane/group.go", "groupTxs", "4"),
 	constant("internal/lane/intake.go", "handOffWeight", "4 * txWeight"),
 	constant("internal/lane/verify.go", "provenSlots", "1 << 6"),

@@ -122,12 +122,12 @@ func perTx(cost time.Duration, txs int) time.Duration { return cost * time.Durat
 
 // All implements [lane.Verifier]. A signature is right if it begins with a zero.
 func (m *machine) All(claims []format.Claim, _ []*signature.Hint) bool {
-	right, _ := m.Each(claims)
+	right, _ := m.Each(claims, false)
 	return !slices.Contains(right, false)
 }
 
 // Each implements [lane.Verifier]. The rig's lanes have one worker, which does the work of three.
-func (m *machine) Each(claims []format.Claim) (right []bool, _ []signature.Hint) {
+func (m *machine) Each(claims []format.Claim, _ bool) (right []bool, _ []signature.Hint) {
 	width := min(1+len(claims)**txScale/384, 3)
 	wall := perTx(costSignature, len(claims))
 	if m.lame.Load() {

@@ -19,6 +19,7 @@ import (
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/cputime"
 	"tidewater.example/megablock/internal/lane/signature"
 )
 
@@ -64,12 +65,15 @@ func agree(t testing.TB, v *signature.Verifier, txs []*format.Tx, spoil ...func(
 	t.Helper()
 	all := true
 	claims := claimsOf(txs)
-	verdicts, hints := v.Each(claims)
+	verdicts, hints := v.Each(claims, true)
 	for i, got := range verdicts {
 		want := claims[i].Verify()
 		if all = all && want; got != want {
 			t.Fatalf("Each says %v of claim %d of %d: %v", got, i, len(claims), claims[i])
 		}
+	}
+	if plain, _ := v.Each(claims, false); !slices.Equal(plain, verdicts) {
+		t.Fatalf("without hints, Each gives other verdicts on %d transactions", len(txs))
 	}
 	if v.All(claims, nil) != all {
 		t.Fatalf("All says %v of %d transactions", !all, len(txs))
@@ -82,6 +86,20 @@ func agree(t testing.TB, v *signature.Verifier, txs []*format.Tx, spoil ...func(
 		if v.All(claims, given) != all {
 			t.Fatalf("with hints, All says %v of %d transactions", !all, len(txs))
 		}
+	}
+}
+
+// strictVerifier returns one that panics where it would otherwise turn to the library, and so hide a fault.
+func strictVerifier(variant signature.Variant) *signature.Verifier {
+	return signature.NewVerifier(variant, func(claims []format.Claim) { panic(fmt.Sprintf("the library has overruled %v on %v", variant, claims)) })
+}
+
+func withEachVariant(t *testing.T, test func(*testing.T, *signature.Verifier)) {
+	for _, variant := range signature.Available() {
+		t.Run(variant.String(), func(t *testing.T) {
+			t.Parallel()
+			test(t, strictVerifier(variant))
+		})
 	}
 }
 
@@ -100,8 +118,10 @@ func negate(hint *signature.Hint) {
 	}
 }
 
-func TestAgreesWithVerify(t *testing.T) {
-	random, v := rand.New(rand.NewPCG(1, 1)), signature.NewVerifier()
+func TestAgreesWithVerify(t *testing.T) { withEachVariant(t, agreesWithVerify) }
+
+func agreesWithVerify(t *testing.T, v *signature.Verifier) {
+	random := rand.New(rand.NewPCG(1, 1))
 	for _, badShare := range []float64{0, 0.002, 0.05, 1, 0} {
 		for _, n := range []int{0, 1, 2, 9, 100, signature.MaxGroup + 1} {
 			txs := make([]*format.Tx, n)
@@ -143,14 +163,17 @@ func trueHint(tx *format.Tx) (hint signature.Hint) {
 
 // ZIP-215 alone would accept all of these.
 func TestNobodySignsForAKeyOfSmallOrder(t *testing.T) {
+	withEachVariant(t, nobodySignsForAKeyOfSmallOrder)
+}
+
+func nobodySignsForAKeyOfSmallOrder(t *testing.T, v *signature.Verifier) {
 	txs := []*format.Tx{rewrite(t, sign(t, 0, 0), format.Address{2}, make([]byte, 64))} // no point at all
 	for _, sender := range smallOrder() {
 		for _, r := range smallOrder() {
 			txs = append(txs, rewrite(t, sign(t, 0, 0), sender, append(r[:], make([]byte, 32)...)))
 		}
 	}
-	v := signature.NewVerifier()
-	verdicts, _ := v.Each(claimsOf(txs))
+	verdicts, _ := v.Each(claimsOf(txs), true)
 	for i, right := range verdicts {
 		agree(t, v, txs[i:i+1], func(hint *signature.Hint) { *hint = trueHint(txs[i]) })
 		if right || txs[i].Verify() || v.All(claimsOf(txs[i:i+1]), nil) {
@@ -161,7 +184,9 @@ func TestNobodySignsForAKeyOfSmallOrder(t *testing.T) {
 
 // The cases of "Taming the many EdDSAs": a part of small order in the key, in R or in
 // both is ignored, alone and in groups of any size, and R is hashed as it is written.
-func TestMixedOrders(t *testing.T) {
+func TestMixedOrders(t *testing.T) { withEachVariant(t, mixedOrders) }
+
+func mixedOrders(t *testing.T, v *signature.Verifier) {
 	secret := scalar.NewFromUint64(7)
 	encode := func(n *scalar.Scalar, torsion *curve.EdwardsPoint) format.Address {
 		var point curve.EdwardsPoint
@@ -192,7 +217,6 @@ func TestMixedOrders(t *testing.T) {
 		}
 		wrong = append(wrong, forge(sender, negativeZero, identity, scalar.New()), addOrder(t, right[len(right)-2], 1), addOrder(t, right[len(right)-2], 8))
 	}
-	v := signature.NewVerifier()
 	for _, size := range []int{1, 2, 33, len(right)} { // the library changes its method at 190 points
 		for group := range slices.Chunk(right, size) {
 			if agree(t, v, group); !v.All(claimsOf(group), nil) {
@@ -220,18 +244,26 @@ func addOrder(t *testing.T, tx *format.Tx, times int) *format.Tx {
 }
 
 // Two errors that cancel pass an unweighted sum, most easily under one key.
-func TestErrorsDoNotCancel(t *testing.T) {
+func TestErrorsDoNotCancel(t *testing.T) { withEachVariant(t, errorsDoNotCancel) }
+
+func errorsDoNotCancel(t *testing.T, v *signature.Verifier) {
 	shift := func(tx *format.Tx, by *scalar.Scalar) *format.Tx {
 		sig := slices.Clone(tx.Signature())
 		s, _ := scalar.NewFromCanonicalBytes(sig[32:])
 		_ = s.Add(s, by).ToBytes(sig[32:])
 		return rewrite(t, tx, tx.Sender(), sig)
 	}
-	agree(t, signature.NewVerifier(), []*format.Tx{shift(sign(t, 1, 1), scalar.One()), shift(sign(t, 1, 2), scalar.New().Neg(scalar.One()))})
+	pair := []*format.Tx{shift(sign(t, 1, 1), scalar.One()), shift(sign(t, 1, 2), scalar.New().Neg(scalar.One()))}
+	agree(t, v, pair)
+	agree(t, v, append(slices.Repeat([]*format.Tx{sign(t, 1, 3)}, 8), pair...)) // so many that every variant takes them as a group
 }
 
 func FuzzAgreesWithVerify(f *testing.F) {
-	good, v := sign(f, 1, 1), signature.NewVerifier()
+	good := sign(f, 1, 1)
+	var verifiers []*signature.Verifier
+	for _, variant := range signature.Available() {
+		verifiers = append(verifiers, strictVerifier(variant))
+	}
 	f.Add(good.Bytes, []byte{})
 	f.Add(good.Bytes, []byte{31: 0x80, 32: 1})
 	for _, point := range smallOrder() {
@@ -243,15 +275,17 @@ func FuzzAgreesWithVerify(f *testing.F) {
 			return
 		}
 		spoil := func(hint *signature.Hint) { subtle.XORBytes(hint[:], hint[:], noise) }
-		agree(t, v, []*format.Tx{tx}, func(hint *signature.Hint) { *hint = trueHint(tx); spoil(hint) })
-		agree(t, v, []*format.Tx{good, tx, good}, spoil)
+		for _, v := range verifiers {
+			agree(t, v, []*format.Tx{tx}, func(hint *signature.Hint) { *hint = trueHint(tx); spoil(hint) })
+			agree(t, v, append(slices.Repeat([]*format.Tx{good}, 7), tx, good), spoil)
+		}
 	})
 }
 
 // BenchmarkVerify reports the time for one signature. Skewed senders follow
 // Zipf's law over a million accounts, as Tidewater's do.
 func BenchmarkVerify(b *testing.B) {
-	const count = 1 << 17
+	const count = 1 << 15
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, senders := range []string{"distinct", "skewed"} {
 		txs, mixed := make([]*format.Tx, count), make([]*format.Tx, count)
@@ -270,30 +304,23 @@ func BenchmarkVerify(b *testing.B) {
 		run := func(name string, txs []*format.Tx, size int, verify func([]*format.Tx)) {
 			b.Run(fmt.Sprintf("%s/%s/%d", senders, name, size), func(b *testing.B) {
 				b.ReportAllocs()
+				stop := cputime.Start()
 				for at = 0; at < b.N; at += size {
 					verify(txs[at%count:][:size])
 				}
+				b.ReportMetric(float64(stop())/float64(at), "cpu-ns/signature")
 			})
 		}
-		library, v := voi.NewBatchVerifier(), signature.NewVerifier()
-		options := &voi.Options{Verify: voi.VerifyOptionsZIP_215}
-		viaLibrary := func(txs []*format.Tx) {
-			library.Reset().ForceNoPublicKeyExpansion()
-			for _, tx := range txs {
-				sender := tx.Sender()
-				library.AddWithOptions(sender[:], tx.Signed(), tx.Signature(), options)
-			}
-			library.Verify(nil)
-		}
 		run("alone", txs, 1, func(txs []*format.Tx) { txs[0].Verify() })
-		_, made := v.Each(claimsOf(txs))
-		hints := pointersTo(made)
-		for _, size := range []int{16, 64, 128, 256, 1024, 4096} {
-			run("hinted", txs, size, func(txs []*format.Tx) { v.All(claimsOf(txs), hints[at%count:]) })
-			run("library", txs, size, viaLibrary)
-			run("ours", txs, size, func(txs []*format.Tx) { v.All(claimsOf(txs), nil) })
+		for _, variant := range signature.Available() {
+			v := strictVerifier(variant)
+			_, made := v.Each(claimsOf(txs), true)
+			hints := pointersTo(made)
+			for _, size := range []int{2, 4, 16, 64, 256, 1024, 4096} {
+				run(variant.String(), txs, size, func(txs []*format.Tx) { v.All(claimsOf(txs), nil) })
+				run(variant.String()+"-hinted", txs, size, func(txs []*format.Tx) { v.All(claimsOf(txs), hints[at%count:]) })
+			}
+			run(variant.String()+"-5%-bad", mixed, 256, func(txs []*format.Tx) { v.Each(claimsOf(txs), false) })
 		}
-		run("library-5%-bad", mixed, 256, viaLibrary)
-		run("ours-5%-bad", mixed, 256, func(txs []*format.Tx) { v.Each(claimsOf(txs)) })
 	}
 }

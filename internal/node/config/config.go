@@ -51,6 +51,9 @@ type Config struct {
 	// StateMemory changes no result. See journal/decisions/pages.md.
 	StateMemory uint32 `toml:"state_memory_mib,omitempty" comment:"How many MiB of its state each application on the kit keeps in memory. The rest stays on disk. 0 means 384."`
 	Capacity    int    `toml:"capacity" comment:"The transactions a second that the network's validators can verify and execute. It sizes the lanes and the cuts, so all should set about the same. 0 means the default, which suits four cores."`
+	// VectorSignatures changes no verdict. It is empty by default, since the fastest way takes as little as
+	// a sixth of the library's time. Set it only if the verifier has raised its alarm, or to compare. See journal/decisions/vector-verifier.md.
+	VectorSignatures string `toml:"vector_signatures,omitempty" comment:"Empty checks signatures in the fastest way that the processor has. 'avx2' leaves out AVX-512, and 'off' uses only the library."`
 
 	Log     Log     `toml:"log"`
 	Mesh    Mesh    `toml:"mesh" comment:"All traffic between nodes."`
@@ -360,6 +363,7 @@ func (c Config) Check() error {
 	require(c.Data != "", "data must name a directory")
 	require(c.Capacity == 0 || c.Capacity >= minCapacity && c.Capacity <= maxCapacity,
 		fmt.Sprintf("capacity must be 0, or from %d to %d", minCapacity, maxCapacity))
+	require(slices.Contains([]string{"", "avx2", "off"}, c.VectorSignatures), "vector_signatures must be empty, 'avx2' or 'off'")
 	require(!c.API.ServeAnyone || len(c.API.Members) == 0, "api.serve_anyone contradicts api.members: remove one of them")
 	require(c.History.Reads.Duration > 0, "history.reads must be a time such as 10m")
 	require(c.Signer.Record != "", "signer.record must name a directory")
