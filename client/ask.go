@@ -173,7 +173,7 @@ func (e *errand) attempt(now time.Time) (endpoint int, pause time.Duration) {
 	case e.tries >= retry.Tries:
 		endpoint = none
 	case e.tries == 0:
-		endpoint = e.router.first(reads, e.Route.Entry, now)
+		endpoint = e.router.first(reads, e.Route.Entry, false, now)
 	case len(e.open) == 0 || e.overdue(now):
 		other := func(endpoint int) bool { return e.unheard(endpoint) && endpoint != e.latest.endpoint }
 		endpoint = e.router.next(reads, now, e.fresh, other, e.unheard)

@@ -137,7 +137,7 @@ func (g *guard) attempt(f *flight) {
 	}
 	var endpoint int
 	if f.tries == 0 {
-		endpoint = g.router.first(f.kind(), f.Route.Entry, g.now)
+		endpoint = g.router.first(f.kind(), f.Route.Entry, g.hedger.isSlow(f.footprint, g.genesis.BlockInterval.Duration, g.now), g.now)
 	} else {
 		endpoint = g.router.next(f.kind(), g.now, f.unheard, f.fresh, func(e int) bool { return e != f.endpoint }, anyone)
 	}
@@ -268,8 +268,11 @@ func (g *guard) review(f *flight) {
 		g.sendAgain(f, p.age)
 		return
 	case late:
-		g.charge(f)
-	case onTime, dropped, slow:
+		if !f.charged {
+			g.charge(f)
+			g.router.wasLate(f.endpoint, f.kind(), g.now)
+		}
+	case onTime, dropped, stranded, slow:
 	}
 	if p.admitted && !p.dropped && !f.sampled && p.age >= spread+p.trip {
 		f.sampled = true
@@ -284,7 +287,7 @@ func (g *guard) review(f *flight) {
 func (g *guard) prospect(f *flight) prospect {
 	m := g.router.view(f.endpoint)
 	p := prospect{
-		age: g.now.Sub(f.sent), trip: m.trip(), tries: f.tries, lost: m.lostAt.After(f.sent),
+		age: g.now.Sub(f.sent), trip: m.trip(), tries: f.tries, lost: m.lostAt.After(f.sent), failing: m.record.failingAt.After(f.sent),
 		admitted: f.admitted, dropped: !slices.Contains(f.watching, f.session),
 		heights: g.Height() - f.sentAt, blockInterval: g.genesis.BlockInterval.Duration,
 	}

@@ -22,6 +22,7 @@ type prospect struct {
 	backlog           bool          // it said that the network has no room for the application
 	retryAfter        time.Duration // and for how long
 	lost              bool          // a survey has since found that its lane does not deliver
+	failing           bool          // the endpoint has since been late with many others
 	overtakenFor      time.Duration // zero if it is not overtaken
 	heights           format.Height // verified since it was sent
 	blockInterval     time.Duration
@@ -35,8 +36,9 @@ const (
 	onTime verdict = iota
 	// These call for a hedge, if there is one to spare.
 	dropped
-	late // by its endpoint's fault
-	slow // but so may the whole network be
+	late     // by its endpoint's fault
+	stranded // or so it will be, as the endpoint's others were
+	slow     // but so may the whole network be
 	// turnedAway calls for the next attempt, if the [backoff] allows it.
 	turnedAway
 	// timedOut calls for the next attempt in any case.
@@ -64,6 +66,8 @@ func (p prospect) judge() verdict {
 		// takes over two heights, which tells their length on a busy network.
 		p.overtakenFor >= p.trip+max(slack/2+p.blockInterval, (p.age-p.overtakenFor)/2):
 		return late
+	case p.failing:
+		return stranded
 	case p.age >= time.Duration(p.tries)*max(guessAfter, 4*p.blockInterval)+p.trip:
 		return slow
 	}
@@ -170,6 +174,11 @@ func (h *hedger) settle(f footprint, sent, now time.Time) {
 			*latest = sent
 		}
 	}
+}
+
+// isSlow reports whether, for anything that a transaction may wait for, none has settled that was sent as lately as it should have been.
+func (h *hedger) isSlow(f footprint, blockInterval time.Duration, now time.Time) bool {
+	return !h.overtaken(f, now.Add(-spread-2*blockInterval-2*slack))
 }
 
 func (h *hedger) isFlowing(now time.Time) bool {

@@ -20,8 +20,8 @@ const (
 	// are within nearMargin of those. At 100 validators an eighth is 12 lanes, which
 	// carry 15,000 transactions a second.
 	nearShare = 1.0 / 8
-	// One submission in scoutEvery goes beyond the near endpoints. If those all hide
-	// their receipts, nothing else would show that the network works. It is prime,
+	// While receipts are slow, one submission in scoutEvery goes beyond the near endpoints. If those
+	// all hide their receipts, nothing else would show that the network works. It is prime,
 	// so as not to fall in step with a pattern in the traffic.
 	scoutEvery = 127
 	// Any attempt but the first goes to the best of so many even draws. With a third
@@ -68,7 +68,10 @@ type router struct {
 	stale    bool // a member has failed, or has been probed, since then
 	near     [kinds][]candidate
 	pool     []int // scratch for eligible
-	// Probes follow demand.
+	// Probes follow demand, and trouble: see [router.startProbes].
+	troubledAt           time.Time
+	surveys              int
+	partial              *survey // the last, unless it has asked everyone
 	chosenAt, surveyedAt time.Time
 	routed, surveyed     int // first attempts that went by the ranking: in all, and before the last survey
 }
@@ -79,6 +82,7 @@ type member struct {
 	power     int64
 
 	penalty [kinds]float64
+	record  record
 	// An endpoint that fails gets nothing until avoidUntil, and is down from then on too.
 	// Only a probe that leaves after notBefore ends either.
 	downSince, avoidUntil, notBefore time.Time
@@ -183,8 +187,8 @@ func (r *router) failed(endpoint int, lied bool, now time.Time) {
 	r.stale = true
 }
 
-// first picks the endpoint for a request's first attempt, or none if all are avoided.
-func (r *router) first(k kind, entry []int, now time.Time) int {
+// first picks the endpoint for a request's first attempt, or none if all are avoided. With scouts, it is now and then a far one.
+func (r *router) first(k kind, entry []int, scouts bool, now time.Time) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.rank(now)
@@ -199,7 +203,7 @@ func (r *router) first(k kind, entry []int, now time.Time) int {
 	}
 	r.routed++
 	near := r.near[k]
-	if len(near) == 0 || k != reads && r.routed%scoutEvery == 0 {
+	if len(near) == 0 || scouts && r.routed%scoutEvery == 0 {
 		far := func(e int) bool {
 			return !slices.ContainsFunc(near, func(c candidate) bool { return c.endpoint == e })
 		}
@@ -227,7 +231,8 @@ func (r *router) next(k kind, now time.Time, choices ...func(endpoint int) bool)
 
 func (r *router) drawBest(k kind, now time.Time, count int, choices ...func(int) bool) int {
 	cost := func(e int) time.Duration {
-		return r.members[e].latency() + time.Duration(r.members[e].penalty[k]*float64(slack))
+		m := &r.members[e]
+		return m.latency() + time.Duration(max(m.penalty[k], m.record.penalty(k))*float64(slack))
 	}
 	for _, silent := range []bool{false, true} {
 		for _, choice := range choices {
@@ -285,6 +290,7 @@ func (r *router) rank(now time.Time) {
 		}
 		r.near[k] = r.nearest(ranked)
 	}
+	r.compareRecords(elapsed)
 }
 
 // nearest returns the near ones, which are the front of a ranking. A penalised one counts

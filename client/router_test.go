@@ -44,7 +44,7 @@ func (b *rig) run(length time.Duration, rate int, fate func(endpoint int) bool) 
 	requests := int(length.Seconds() * float64(rate))
 	for range requests {
 		b.now = b.now.Add(time.Second / time.Duration(rate))
-		endpoint := b.first(singles, nil, b.now)
+		endpoint := b.first(singles, nil, true, b.now)
 		shares[endpoint] += 1 / float64(requests)
 		if fate == nil || fate(endpoint) {
 			b.served(endpoint, singles, b.now)
@@ -161,7 +161,7 @@ func TestAFailedEndpointIsAvoidedUntilItAnswersOrTheTimeIsUp(t *testing.T) {
 		b.statuses[0].Admitting = c.answers
 		b.failed(0, c.lied, b.now)
 		began := b.now
-		for b.first(singles, []int{0}, b.now) != 0 {
+		for b.first(singles, []int{0}, true, b.now) != 0 {
 			b.now = b.now.Add(grain)
 			b.probe()
 		}
@@ -181,7 +181,7 @@ func TestAProbeThatLeftBeforeAFailureProvesNothing(t *testing.T) {
 	b.now = b.now.Add(time.Millisecond)
 	b.failed(0, false, b.now)
 	b.probed(0, s, b.statuses[0], rigHeight, b.now)
-	if got := b.first(singles, nil, b.now); got != none {
+	if got := b.first(singles, nil, true, b.now); got != none {
 		t.Errorf("got endpoint %d", got)
 	}
 }
@@ -203,7 +203,7 @@ func TestEndpointsThatSwallowLoseTheTrafficAndEarnItBack(t *testing.T) {
 		if share := shareOf(b.run(5*time.Second, 2000, fate), c.swallows); share > 0.005 {
 			t.Errorf("%s: they still get %v", name, share)
 		}
-		if got := b.first(reads, nil, b.now); !isNear(got) {
+		if got := b.first(reads, nil, false, b.now); !isNear(got) {
 			t.Errorf("%s: a read went to %d", name, got)
 		}
 		b.run(8*time.Second, 7500, nil)
@@ -317,11 +317,11 @@ func TestRetriesLeanAwayFromEndpointsThatSwallow(t *testing.T) {
 				}
 			}
 			b.now = b.now.Add(stall.ago)
-			b.first(singles, nil, b.now) // traffic goes on, and only that shows the router the time
+			b.first(singles, nil, true, b.now) // traffic goes on, and only that shows the router the time
 			for endpoint := range 33 {
 				b.missed(endpoint, singles)
 			}
-			first, again := tally(func() int { return b.first(singles, b.everyone, b.now) }, 33), tally(b.retry(0), 33)
+			first, again := tally(func() int { return b.first(singles, b.everyone, true, b.now) }, 33), tally(b.retry(0), 33)
 			if first < 1.0/4 || again > 1.0/40 {
 				t.Errorf("they got %v of first attempts and %v of retries; want a third and under a 40th", first, again)
 			}
@@ -337,7 +337,7 @@ func TestAvoidanceEarnsNoTrust(t *testing.T) {
 		b.failed(endpoint, false, b.now)
 	}
 	b.now = b.now.Add(avoidFor / 2)
-	b.first(singles, nil, b.now)
+	b.first(singles, nil, true, b.now)
 	for endpoint := 33; endpoint < 99; endpoint++ {
 		b.missed(endpoint, singles)
 	}

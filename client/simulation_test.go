@@ -41,16 +41,17 @@ const (
 type conduct int32
 
 const (
-	honest     conduct = iota
-	paused             // answers nothing
-	swallowing         // admits, and passes nothing on
-	hiding             // passes on, and brings no receipt
-	overloaded         // refuses all, and blames itself
-	backlogged         // refuses all, and blames the application
-	stalling           // does so too, and says to wait for an hour
-	fickle             // swallows in every other act
-	restricted         // passes on through a lane that the others take a second late
-	slandering         // serves well, and lies only as a witness
+	honest      conduct = iota
+	paused              // answers nothing
+	swallowing          // admits, and passes nothing on
+	hiding              // passes on, and brings no receipt
+	overloaded          // refuses all, and blames itself
+	backlogged          // refuses all, and blames the application
+	stalling            // does so too, and says to wait for an hour
+	fickle              // swallows in every other act
+	restricted          // passes on through a lane that the others take a second late
+	withholding         // sends its batches to more or fewer nodes in each act
+	slandering          // serves well, and lies only as a witness
 )
 
 type modelNode struct {
@@ -291,8 +292,13 @@ func (m *model) take(n *modelNode, c conduct, id format.ID) {
 		arrived = arrived.Add(m.doubt)
 	}
 	seen.byFaulty = seen.byFaulty || c != honest
+	act := time.Now().UnixNano() / int64(modelAct)
 	switch {
 	case c == swallowing, c == fickle && time.Now().UnixNano()/int64(modelAct)%2 == 0:
+	case c == withholding && act%2 == 1: // It reaches a third at most.
+	case c == withholding && act%4 == 0: // It reaches half, and so passes for held.
+		n.held = append(n.held, modelTx{id, arrived.Add(time.Second)})
+		seen.spread = time.Now()
 	case c == restricted:
 		n.held = append(n.held, modelTx{id, arrived.Add(time.Second)})
 	default:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,9 +20,14 @@ const (
 	// freshHeights is how often the client asks for the newest height, unless an eighth
 	// of the window is less.
 	freshHeights = 8
+	// In calm, a survey asks one in farShare of the far endpoints, in turn, if there are over fewEndpoints.
+	farShare, fewEndpoints = 8, 16
+	// The calm ends once one part in suspicion of the power lacks a sample. Of the endpoints that are asked in calm,
+	// about three times as much lack a transaction that is lost.
+	suspicion = 12
 )
 
-// A survey probes every endpoint at once, by asking for its status. It also asks each
+// A survey probes endpoints at once, by asking for its status. It also asks each
 // about one transaction from every endpoint in use: does it hold that in a lane?
 //
 // If most of the power does not, the transaction is lost. Liars cannot bring that about,
@@ -50,6 +56,7 @@ func (r *router) nominate(endpoint int, id format.ID) {
 //
 // Surveys take no more probes than there were requests, unless those are very rare. An
 // endpoint that is down is probed between them too. An idle client probes nobody.
+// A busy one asks most far endpoints only while there is trouble, and completes its last survey as soon as there is.
 func (r *router) startProbes(now time.Time) (due []int, s *survey) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -58,22 +65,36 @@ func (r *router) startProbes(now time.Time) (due []int, s *survey) {
 		return nil, s
 	}
 	since, requests := now.Sub(r.surveyedAt), r.routed-r.surveyed
-	all := since >= spread && requests >= len(r.members) || since >= idleAfter && requests > 0
-	if all {
+	surveys := since >= spread && requests >= len(r.members) || since >= idleAfter && requests > 0
+	all := len(r.members) <= fewEndpoints || since >= 2*spread || now.Sub(r.troubledAt) < memory
+	if surveys {
+		r.surveys++
 		r.surveyedAt = now
 		r.surveyed = r.routed
 		s = r.newSurvey()
+		if r.partial = s; all {
+			r.partial = nil
+		}
+	}
+	completes := !surveys && r.partial != nil && r.troubledAt.After(r.surveyedAt)
+	if completes {
+		s, r.partial = r.partial, nil
 	}
 	for endpoint := range r.members {
 		m := &r.members[endpoint]
 		recall := !m.downSince.IsZero() && now.Sub(m.probedAt) >= max(spread, reviewAfter(now.Sub(m.downSince)))
-		if (all || recall) && !m.probing && !now.Before(m.notBefore) {
+		asked := surveys && (all || (endpoint+r.surveys)%farShare == 0 || r.isNear(endpoint)) || completes && m.probedAt.Before(r.surveyedAt)
+		if (asked || recall) && !m.probing && !now.Before(m.notBefore) {
 			m.probing = true
 			m.probedAt = now
 			due = append(due, endpoint)
 		}
 	}
 	return due, s
+}
+
+func (r *router) isNear(endpoint int) bool {
+	return slices.ContainsFunc(r.near[singles], func(c candidate) bool { return c.endpoint == endpoint })
 }
 
 func (r *router) newSurvey() *survey {
@@ -114,7 +135,10 @@ func (r *router) probed(endpoint int, s *survey, status *apiv1.GetStatusResponse
 		if int(place) >= len(s.samples) {
 			continue
 		}
-		if s.lacking[place].add(r, endpoint); s.lacking[place].power > r.total()/2 {
+		if s.lacking[place].add(r, endpoint); s.lacking[place].power > r.total()/suspicion {
+			r.troubledAt = now
+		}
+		if s.lacking[place].power > r.total()/2 {
 			loser := &r.members[s.samples[place].endpoint]
 			loser.lostAt = now
 			loser.penalty[singles] = maxPenalty

@@ -1,0 +1,31 @@
+# The client's last percent
+
+**Problem.** On 100 machines the client cost the p99 in three ways. It sent one submission in 127 to a far node, which is most of the slowest percent.
+In `withhold`, 5% of the requests were admitted and got no receipt in time. And the requests that a pause caught in flight took 1.4 to 2.3 s on four validators.
+Its probes were 3,000 a second from eight clients.
+
+Each figure below is from the client's model in fake time, with 1,000 requests a second: `go test ./client -v -run 'Withholder|APausedNode|InCalm|FaultyNodesCost'`. Times are in ms.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| Scouts leave only while the newest settled transaction was sent over 600 ms ago | Calm: requests that go far | 0.8% | none |
+| | Calm: the longest wait | 440 | 360 |
+| | Every near node hides its receipts, which scouts are for: p99 | 1,120 | 1,090 |
+| Near nodes are compared by how often they were late in the last minute | A third withholds by fits, after the first fit: p99 | 750 to 830 | 590, which is the calm figure |
+| A node that is late with four requests has all its others hedged | A node is paused and the chain stops for 700 ms: what it had admitted settles with the next height | 1% | all |
+| In calm a survey asks the near nodes, and an eighth of the far ones | Probes a second, among 100 | 400 | 140 |
+| A busy stream gathers a batch for 4 ms at most | The longest wait to be sent | 16 | 4 |
+
+**Why a second memory.** A penalty must fade within seconds, since a penalised node may be the only near one, and every request then crosses a region. Successes wiped it out even sooner.
+A withholder's good spells last 4 s, so it won its whole share back in each. The record only moves traffic among the nodes that are near anyway, so it can last for a minute at no cost.
+It is judged against the best third of them, or a stall of the client's own machine would send everything to the few nodes that it happened to spare.
+
+## What was not gained
+
+- **The first fit still takes 1.5 s.** A batch that reaches half of the validators passes for held, so it is found only once it is overtaken, and then needs a second whole receipt. That is about 2.5 receipts' time, and falls with it.
+- **A lower threshold for surveys** would find such a batch in 400 ms. But a lying third and a slow tenth could then draw the traffic to themselves: see [surveys](client-survey.md).
+- **A shorter grace after overtaking** has the same fault, since liars can delay honest lanes by a height.
+- **The 2.5 attempts a read** are most likely lookups of transactions that are not final yet. Only a third of the power can confirm that, which among 100 takes 34 calls. On four validators a third of the lookups were such,
+  and an eighth of the reads are lookups, which gives 2.4. It is what `Lookup` promises, so it stays.
+
+The TypeScript client has no scouts, probes or gathering, and already avoids a node for 10 s once another has beaten it. It was left as it is.
