@@ -98,6 +98,10 @@ func (x *Executor) handleSpeed(from mesh.Peer, message []byte) {
 // Slow reports whether most validators run their steps much faster than this node.
 func (x *Executor) Slow() bool { return x.isSlow(false) }
 
+// isStrained reports whether this node has far less CPU than most. It then leaves to others all that a vote does not need.
+// A lag would not tell that: it comes later, and a single copy that hangs has one too.
+func (x *Executor) isStrained() bool { return x.isSlow(true) }
+
 func (x *Executor) isSlow(very bool) bool {
 	return x.speeds.isSlow(x.history.Book().Now(), very, time.Now())
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history/historytest"
@@ -69,4 +71,37 @@ func TestBatchesThatTheLanesHoldAreLoggedAndNotFetched(t *testing.T) {
 			t.Errorf("the log keeps a batch until height %d: %v", entry.Until, err)
 		}
 	}
+}
+
+// The engine has jumped over the heights, as that of a starved validator does. At first its lanes hold all their batches, and later none.
+func TestAValidatorThatTrailsFetchesNoBatchThatItsLanesHold(t *testing.T) {
+	t.Parallel()
+	const held, all = 6, 12
+	n := start(t, Config{})
+	n.grow(all+1, 20) // The engine holds the newest certificate.
+	batches := map[format.Hash]*format.Batch{}
+	for _, h := range n.heights[:held] {
+		for _, batch := range h.Batches {
+			batches[batch.Digest] = batch
+		}
+	}
+	o := n.restart(0, vfs.NewMem(), Config{Held: func(digest format.Hash) *format.Batch { return batches[digest] }})
+	fetch := func(heights []*historytest.Height, wantWhole, wantCuts int64) {
+		t.Helper()
+		for _, h := range heights {
+			if err := same(must.Get(o.replay.fetch(n.ctx, h.Manifest.Height)), h.Megablock); err != nil {
+				t.Error(err)
+			}
+		}
+		var whole, cuts int64
+		for _, peer := range n.nodes[1:validators] {
+			whole, cuts = whole+peer.face.asked[kindMegablock].Swap(0), cuts+peer.face.asked[kindBatches].Swap(0)
+		}
+		// A call that seems slow may be made twice.
+		if whole < wantWhole || whole > 2*wantWhole || cuts < wantCuts || cuts > 2*wantCuts {
+			t.Errorf("%d calls for whole megablocks and %d for batches, want %d and %d", whole, cuts, wantWhole, wantCuts)
+		}
+	}
+	fetch(n.heights[:held], 1, 0)
+	fetch(n.heights[held:all], all-held-1, 1)
 }

@@ -1,0 +1,58 @@
+package execute_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// withAStrainedNode returns a cluster whose last node takes so long for every call that its receipts are late.
+func withAStrainedNode(t *testing.T) (*cluster, *node) {
+	g := vaultGenesis(4)
+	g.BlockInterval.Duration = 125 * time.Millisecond
+	c := newCluster(t, g)
+	n := c.nodes[3]
+	for _, p := range n.processes {
+		p.callTime.Store(int64(300 * time.Millisecond))
+	}
+	for !n.Status().Strained {
+		c.decideWithoutTheLast("a")
+	}
+	return c, n
+}
+
+func (c *cluster) decideWithoutTheLast(app string) {
+	c.submit(touching(app))
+	c.commit(c.propose(0))
+	time.Sleep(200 * time.Millisecond)
+}
+
+func TestAStrainedNodeSaysSoBeforeItTrails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, n := withAStrainedNode(t)
+		if status := n.Status(); status.Applications[partOf("a")].Height+2 < status.Newest || c.nodes[0].Status().Strained {
+			t.Errorf("it says so only at %+v, or a sound node does", status)
+		}
+	})
+}
+
+func TestAStrainedNodeFetchesOnlyResultsThatItsCopyWillNotMake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, n := withAStrainedNode(t)
+		time.Sleep(time.Second)
+		before := c.resultsFetched.Load()
+		for range 10 {
+			c.decideWithoutTheLast("a")
+		}
+		if fetched := c.resultsFetched.Load() - before; fetched > 0 {
+			t.Errorf("it has fetched the results of %d heights", fetched)
+		}
+
+		n.process("b").stall(4 * time.Second)
+		ids := c.submit(touching("b"))
+		for range 6 {
+			c.decideWithoutTheLast("a")
+		}
+		c.expect(n, ids, "applied")
+	})
+}
