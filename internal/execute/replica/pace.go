@@ -35,11 +35,8 @@ func (r *Replica) Patience(tasks []*Task, most time.Duration) time.Duration {
 	if r.pace.items == 0 {
 		return most
 	}
-	return min(r.pace.patience(itemsOf(tasks)), most)
+	return min(leastPatience+paceMargin*r.pace.of(itemsOf(tasks)), most)
 }
-
-// patience returns how long so many items may take before the copy counts as stalled.
-func (p *pace) patience(items int) time.Duration { return leastPatience + paceMargin*p.of(items) }
 
 // Expected returns how long a task should take at the copy's recent pace.
 func (r *Replica) Expected(t *Task) time.Duration {
@@ -49,7 +46,8 @@ func (r *Replica) Expected(t *Task) time.Duration {
 }
 
 // Remaining has tasks run on the base, and returns how much longer they should take at the
-// copy's recent pace. That is not known if the copy is not at the base, has run nothing yet, or has stalled.
+// copy's recent pace. That is not known if the copy is not at the base, has run nothing yet, or may have stalled.
+// One that is merely busy finishes a step about as often as they should take.
 func (r *Replica) Remaining(b Base, tasks []*Task) (remaining time.Duration, known bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -57,10 +55,10 @@ func (r *Replica) Remaining(b Base, tasks []*Task) (remaining time.Duration, kno
 	for _, st := range steps {
 		switch {
 		case st.finished():
-		case st.hasRunFor(r.pace.patience(st.task.Size())):
-			return 0, false
 		case st.began.IsZero():
 			remaining += r.pace.of(st.task.Size())
+		case time.Since(r.lastFinished) > 2*r.pace.of(st.task.Size()):
+			return 0, false
 		default:
 			remaining += max(r.pace.of(st.task.Size())-time.Since(st.began), 0)
 		}

@@ -20,6 +20,9 @@ So one late segment put the application behind, and steady singles kept it there
 **Fix.** Every second height lets a busy application finish one block interval of work, every fourth two, and so on up to 500 ms, if bundles wait for it and its measured pace says that it will.
 Each validator adds that time to the round's work, so the timeouts allow for it.
 
+**A mistake on the way.** The first version also waited when no quorum had yet reported any of the backlog. A stall that caught the voters just after the proposer had run a segment then failed a second round,
+and bystanders waited 465 to 600 ms where they had waited 300 to 410. `TestAStalledApplicationCostsBystandersOneShortWait` showed it.
+
 **Figures.** Under the same load, singles took a median of 274 ms and at most 685, and all ten bundles and ten files applied within 565 ms (one run, on a crowded machine).
 
 **Tests.** `TestABusyApplicationStarvesNoBundle`, and `TestNobodyWaitsForABusyApplicationInVain` for the bystanders.
