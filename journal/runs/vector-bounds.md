@@ -31,4 +31,4 @@ The least margin is in AVX2's factor of 19, where one more addition to a second 
 
 By reading, these also hold: a key's scalar fits its 704 bits, its reduction leaves a positive number under 2^254, a digit of -128 has a bucket, no subtraction overwrites its second operand, and a product may overwrite either of its own.
 
-This does not cover the shuffles between buckets and registers, or SHA-512. Neither depends on the values, so the comparisons with the library exercise them fully.
+This does not cover the shuffles between buckets and registers, or SHA-512. Neither has a rare case that turns on the size of a value, so they are left to the comparisons with the library.
