@@ -33,3 +33,6 @@ Whether snapshots get a node out of that has not been tried. They are served at 
 | Serve a distrusted peer last | A siege needs no lie, and an honest peer is at times distrusted for its silence. |
 
 **The test.** `TestSmallFaultyValidatorsLeaveAReplayEnoughOfTheServingRate` is marked for the 33. Its controls are the two other figures at true size.
+
+**Seen again.** Seed 5508 at ae5ec46c is the same case, with the same powers and a rate of 24,576 bytes a second. It first looked like a window of calls that does not grow on slow links, since four heights came in each round trip.
+But those four replies of 1,270 bytes every 0.85 s are exactly a quarter of the rate. Giving followers half of it as a class would still be less than this chain makes, and weighing peers by power would let one follower starve a small validator. So it is still open.
