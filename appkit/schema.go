@@ -77,7 +77,7 @@ func (app App) describe(rules uint64) *schema.Schema {
 	for _, entries := range []schema.Entries{s.Tables, s.Events} {
 		slices.SortFunc(entries, byName)
 	}
-	s.Methods = takeSurvey(func(state state) error { return app.Run(&Leg{state: state}) })
+	s.Methods = takeSurvey(func(state state) error { return app.Run(&Leg{Rules: max(rules, 1), state: state}) })
 	if app.Query != nil {
 		s.Queries = takeSurvey(func(state state) error {
 			_, err := app.Query(&Query{state: state})

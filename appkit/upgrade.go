@@ -78,7 +78,8 @@ func (f field) kinds() []format.Kind {
 // can add a method without changing the results of any height, and the council decides when it begins.
 func Since(rules uint64, method func(*Leg) error) func(*Leg) error {
 	return func(leg *Leg) error {
-		if leg.survey == nil && leg.Rules < rules {
+		if leg.Rules < rules {
+			delete(leg.survey, leg.Method) // The schema of those rules keeps the hash that the charter has for it.
 			return unknownMethod(leg.Method, leg.args)
 		}
 		return method(leg)

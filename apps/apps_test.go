@@ -36,7 +36,7 @@ func startWith(t testing.TB, all []appkit.App) *appkittest.Network {
 }
 
 func TestScripts(t *testing.T) {
-	for _, name := range append(apps.Names(), "till") {
+	for _, name := range append(apps.Names(), "till", "oracle-reporters") {
 		t.Run(name, func(t *testing.T) {
 			network := start(t)
 			network.Play(t, script(t, name))
@@ -49,6 +49,9 @@ func TestScripts(t *testing.T) {
 func scriptOf(t testing.TB, app appkit.App) string {
 	if slices.Contains(numbered, app.Name) && app.Rules < 4 {
 		return script(t, app.Name+"-before-serials")
+	}
+	if app.Name == "oracle" && app.Rules >= 3 {
+		return script(t, "oracle") + script(t, "oracle-reporters")
 	}
 	return script(t, app.Name)
 }

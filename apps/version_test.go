@@ -82,7 +82,7 @@ func checkResults(t *testing.T, all []appkit.App) {
 		outputs.Write(must.Get(app.Describe().Encode()))
 		fmt.Fprintln(digest, limit, appkit.RecordOverhead, appkit.MeterLimit)
 		transcribe(t, startWith(t, all), digest, outputs, app)
-		line := fmt.Sprintf("%s %s %.8x %.8x %s", app.Name, app.Version, digest.Sum(nil), outputs.Sum(nil), strings.Join(methods(t, app.Name), " "))
+		line := fmt.Sprintf("%s %s %.8x %.8x %s", app.Name, app.Version, digest.Sum(nil), outputs.Sum(nil), strings.Join(methods(t, all, app.Name), " "))
 		if !slices.Contains(recorded, line) {
 			t.Errorf("testdata/versions.txt lacks this line, and says what to do:\n%s", line)
 		}
@@ -112,7 +112,7 @@ func transcribe(t *testing.T, network *appkittest.Network, w, outputs io.Writer,
 }
 
 // methods returns those of the quoted words in the applications' source that one of them takes for a method.
-func methods(t *testing.T, app string) []string {
+func methods(t *testing.T, all []appkit.App, app string) []string {
 	var words []string
 	quoted := regexp.MustCompile(`"([a-z_]+)"`)
 	for _, path := range append(must.Get(filepath.Glob(app+"/*.go")), must.Get(filepath.Glob("internal/*/*.go"))...) {
@@ -121,7 +121,7 @@ func methods(t *testing.T, app string) []string {
 		}
 	}
 	slices.Sort(words)
-	network := start(t)
+	network := startWith(t, all)
 	return slices.DeleteFunc(slices.Compact(words), func(word string) bool {
 		return network.Send("erin", app+" "+word).Code == appkit.CodeUnknownMethod
 	})

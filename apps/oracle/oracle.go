@@ -1,9 +1,10 @@
-// Package oracle keeps open price feeds. A feed's price is the median of its
-// last five reports. Anyone may report, so that outvotes a mistake but not an
-// attacker, which is why lending takes its prices from its operator instead.
+// Package oracle keeps price feeds. A feed's price is the median of its last five reports, which outvotes
+// a mistake but not an attacker. So the operator can restrict a feed to the reporters that it appoints.
+// Anyone may report to the other feeds.
 package oracle
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewater.example/megablock/appkit"
@@ -14,16 +15,20 @@ import (
 
 // App is the oracle.
 var App = appkit.App{
-	Name: "oracle", Version: "3", Rules: 2, KitRules: 2, Genesis: till.Genesis(genesis),
+	Name: "oracle", Version: "4", Rules: restrictable, KitRules: 2, Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
-		"report":  registry.Method(feeds, report),
+		"report":  appkit.Method(report),
 		"fund":    registry.Method(feeds, fund),
 		"require": appkit.Returning(require),
+
+		"restrict": appkit.Since(restrictable, appkit.Method(restrict)),
+		"appoint":  appkit.Since(restrictable, appkit.Method(appoint)),
+		"dismiss":  appkit.Since(restrictable, appkit.Method(dismiss)),
 	}).Run,
 	Query: appkit.Queries{
 		"price": appkit.Answer(func(q *appkit.Query, id uint64) (median, error) { return price(q, id) }),
 	}.Run,
-	Schema: appkit.Schema{feeds, till.Schema},
+	Schema: appkit.Schema{feeds, till.Schema, appkit.DeclaredSince(restrictable, appkit.Schema{restricted, reporters})},
 }
 
 const (
@@ -43,15 +48,21 @@ func genesis(g *appkit.Genesis, _ appkit.Address) {
 	feeds.Fill(g, feed{samples: [window]uint64{par, par, par, par, par}})
 }
 
-func report(leg *appkit.Leg, f *feed, a struct {
+func report(leg *appkit.Leg, a struct {
+	id    uint64
 	price uint64 `decimals:"6"`
 	tip   uint64 `decimals:"6" unit:"USD"`
 }) error {
-	if err := rule.Positive("the price", a.price); err != nil {
+	f, err := feeds.Find(leg, a.id)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(mayReport(leg, a.id), rule.Positive("the price", a.price)); err != nil {
 		return err
 	}
 	f.samples[f.reports%window] = a.price
 	f.reports++
+	feeds.Set(leg, a.id, f)
 	return till.Tip(leg, a.tip)
 }
 

@@ -74,6 +74,9 @@ func With(methods appkit.Methods) appkit.Methods {
 	return methods
 }
 
+// OnlyOperator rejects a leg unless the application's operator has sent it.
+func OnlyOperator(leg *appkit.Leg) error { return rule.Only(leg, "operator", cell.Get(leg).operator) }
+
 // Credit adds to the till an amount that the leg has taken from the purse.
 func Credit(leg *appkit.Leg, amount uint64) {
 	b := cell.Get(leg)
@@ -134,7 +137,7 @@ func sweep(leg *appkit.Leg, argument swept) error {
 	if err := rule.Positive("the amount", amount); err != nil {
 		return err
 	}
-	if err := rule.Only(leg, "operator", cell.Get(leg).operator); err != nil {
+	if err := OnlyOperator(leg); err != nil {
 		return err
 	}
 	return payOut(leg, amount)

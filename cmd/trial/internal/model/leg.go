@@ -68,6 +68,7 @@ type method struct {
 	run   func(*leg)
 	// numbered says that from rules 4 on a serial number may follow the arguments.
 	numbered bool
+	since    uint64 // the first rules that have it
 }
 
 // on defines a method by its heading in the document, such as "transfer @to asset amount".
@@ -81,6 +82,15 @@ func (app *application) on(heading string, run func(*leg)) {
 		m.kinds = append(m.kinds, kindOf(word))
 	}
 	app.methods[words[0]] = m
+}
+
+// onSince defines a method that is unknown under earlier rules.
+func (app *application) onSince(rules uint64, heading string, run func(*leg)) {
+	app.on(heading, run)
+	name, _, _ := strings.Cut(heading, " ")
+	m := app.methods[name]
+	m.since = rules
+	app.methods[name] = m
 }
 
 func kindOf(word string) func(format.Value) bool {
@@ -139,7 +149,7 @@ func (l *leg) run(app *application, call []byte) (code string) {
 	}
 	require(err == nil, "malformed")
 	m, known := app.methods[name]
-	require(known, "unknown_method")
+	require(known && app.rules >= m.since, "unknown_method")
 	l.serial = 0
 	if last := len(m.kinds); m.numbered && app.rules >= 4 && len(l.args) == last+1 && l.args[last].Kind == format.KindUint {
 		l.args, l.serial = l.args[:last], l.args[last].Uint

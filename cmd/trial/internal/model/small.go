@@ -192,7 +192,37 @@ func foundOracle(app *application) {
 	}
 	till := newTill(app)
 	feeds := newObjects(app, "feed", feed{Sample: [5]uint64{priceUnit, priceUnit, priceUnit, priceUnit, priceUnit}}, nil)
+	type mark struct{ Set uint64 }
+	type reporterID struct {
+		Feed     uint64
+		Reporter format.Address
+	}
+	restricted := newTable(app, "restricted", func(uint64) (none mark, _ bool) { return none, false }, nil)
+	reporters := newTable(app, "reporter", func(reporterID) (none mark, _ bool) { return none, false }, nil)
+	// operated returns a method of the operator's.
+	operated := func(steps func(l *leg, id uint64, f feed)) func(*leg) {
+		return func(l *leg) {
+			f := feeds.find(l.uint(0))
+			require(l.sender == app.model.operator, "denied")
+			steps(l, l.uint(0), f)
+		}
+	}
+	app.onSince(3, "restrict id price", operated(func(l *leg, id uint64, f feed) {
+		price := l.positive(1)
+		f.Sample = [5]uint64{price, price, price, price, price}
+		feeds.set(id, f)
+		restricted.set(id, mark{1})
+	}))
+	app.onSince(3, "appoint id @reporter", operated(func(l *leg, id uint64, _ feed) {
+		require(restricted.get(id).Set == 1, "early")
+		reporters.set(reporterID{id, l.address(1)}, mark{1})
+	}))
+	app.onSince(3, "dismiss id @reporter", operated(func(l *leg, id uint64, _ feed) {
+		reporters.find(reporterID{id, l.address(1)})
+		reporters.delete(reporterID{id, l.address(1)})
+	}))
 	app.on("report id price tip", update(feeds, func(l *leg, f *feed) {
+		require(restricted.get(l.uint(0)).Set == 0 || reporters.get(reporterID{l.uint(0), l.sender}).Set == 1, "denied")
 		f.Sample[f.Reports%5] = l.positive(1)
 		raise(&f.Reports, 1)
 		till.tip(l)
