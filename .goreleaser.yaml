@@ -2,13 +2,18 @@
 version: 2
 project_name: megablock
 
+before:
+  hooks: [deploy/evm-sources bin/evm-sources]
+
 builds:
-  - main: ./cmd/megablock
+  - &program
+    main: ./cmd/megablock
     env: [CGO_ENABLED=0]
     targets: [linux_amd64_v1, linux_arm64]
     flags: [-trimpath, -buildvcs=true]
     ldflags: [-s]
     mod_timestamp: "{{ .CommitTimestamp }}"
+  - { <<: *program, id: evm, dir: evm, main: ./cmd/megablock-evm, binary: megablock-evm }
 
 archives:
   - builds_info: &stamped { owner: root, group: root, mode: 0755, mtime: "{{ .CommitDate }}" }
@@ -19,6 +24,7 @@ archives:
       - { src: deploy/alerts.yml, info: *text }
       - { src: deploy/dashboard.json, info: *text }
       - { src: deploy/prometheus.yml, info: *text }
+      - { src: bin/evm-sources/*, dst: evm, strip_parent: true, info: *text }
 
 nfpms:
   - formats: [deb]
@@ -33,6 +39,7 @@ nfpms:
       - { src: deploy/alerts.yml, dst: /usr/share/megablock/alerts.yml, file_info: *text }
       - { src: deploy/dashboard.json, dst: /usr/share/megablock/dashboard.json, file_info: *text }
       - { src: deploy/prometheus.yml, dst: /usr/share/megablock/prometheus.yml, file_info: *text }
+      - { src: bin/evm-sources/*, dst: /usr/share/doc/megablock/evm/, file_info: *text }
     scripts:
       postinstall: deploy/debian/postinst
 

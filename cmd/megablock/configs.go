@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/apps"
+	"tidewater.example/megablock/client/evm"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/abci"
@@ -18,6 +19,9 @@ import (
 // checkConfig reads an application's config as its program will, if that is this one.
 func checkConfig(section genesis.Application, adapted bool) error {
 	app, builtIn := apps.Lookup(section.Name)
+	if _, err := evm.ParseConfig(section); err != nil && evm.IsInstance(section) {
+		return fmt.Errorf("the config of %s: %w", section.Name, err)
+	}
 	if !builtIn && !adapted {
 		return nil
 	}

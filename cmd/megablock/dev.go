@@ -47,6 +47,8 @@ type devFlags struct {
 	configs    []string
 	dir        string
 	load       int
+	instances  int
+	evm        devEVM // what is made of those
 }
 
 func (c *cli) devCommand() *cobra.Command {
@@ -54,12 +56,20 @@ func (c *cli) devCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a network on this machine, and settle a bundle on it",
-		Long: `It starts validators on free ports, each with the twelve applications as processes beside it,
+		Long: `It starts validators on free ports, each with the twelve applications and two EVM instances as processes beside it,
 settles one borrow-swap-repay bundle, and runs until Ctrl-C. Then it removes its directory,
 unless you have put a key or a genesis there.`,
 		Example: "  megablock dev --validators 7 --app counter='./counter -v'",
 		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return c.dev(cmd.Context(), f) },
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if f.once && !cmd.Flags().Changed("evm") {
+				f.instances = 0
+			}
+			if f.evm, err = c.prepareEVM(cmd.Context(), f.instances); err != nil {
+				return err
+			}
+			return c.dev(cmd.Context(), f)
+		},
 	}
 	flags := cmd.Flags()
 	// Off by default, so the network stays up to be used. Turn it on in a script that only checks that a
@@ -67,6 +77,7 @@ unless you have put a key or a genesis there.`,
 	flags.BoolVar(&f.once, "once", false, "exit after the bundle's receipt")
 	flags.IntVar(&f.validators, "validators", 4, fmt.Sprintf("how many validators, up to %d", maxDevValidators))
 	flags.DurationVar(&f.interval, "block-interval", time.Second, "the least time between megablocks")
+	flags.IntVar(&f.instances, "evm", 2, "how many EVM instances, each with a gateway for Ethereum's tools; none with --once")
 	flags.StringArrayVar(&f.apps, "app", nil, "add an application, or replace one of the twelve: `NAME=COMMAND`")
 	flags.StringArrayVar(&f.abci, "abci", nil, "add an ABCI application, run as 'megablock abci' describes: `NAME=COMMAND`")
 	flags.StringArrayVar(&f.configs, "config", nil, "give an added application this JSON as its config in the genesis: `NAME=FILE`")
@@ -121,6 +132,19 @@ func (c *cli) dev(ctx context.Context, f devFlags) (err error) {
 	}
 	defer s.Close()
 	receipt, err := c.settleDemo(starting, s, network)
+	if err == nil {
+		for _, instance := range f.evm.instances {
+			nodes.Go(func() {
+				gateway := f.evm.gateway(network.Home, instance)
+				if err := gateway.Run(running); err != nil && starting.Err() == nil {
+					fail(fmt.Errorf("%w. Its log ends:\n%s", err, logTail(gateway.Log)))
+				} else if err != nil {
+					c.note("%v. Start it again with: %s", err, strings.Join(gateway.Command, " "))
+				}
+			})
+		}
+		err = f.evm.awaitGateways(starting, network.Home)
+	}
 	if err != nil {
 		if cause := context.Cause(starting); cause != nil {
 			err = cause
@@ -128,7 +152,7 @@ func (c *cli) dev(ctx context.Context, f devFlags) (err error) {
 		return err
 	}
 	fail(nil)
-	if err := c.show(devView{network, receipt, f.once}); err != nil || f.once {
+	if err := c.show(devView{network, receipt, f.evm.instances, f.once}); err != nil || f.once {
 		return err
 	}
 	return s.sendLoad(running, f.load)
@@ -182,11 +206,15 @@ func writeDevNetwork(f devFlags) (view networkView, err error) {
 	if err != nil {
 		return view, err
 	}
+	instances, err := f.evm.sections(commands)
+	if err != nil {
+		return view, err
+	}
 	powers, err := nodePowers(f.validators, 0, nil)
 	if err != nil {
 		return view, err
 	}
-	spec := testnet.Spec{Name: "dev", BlockInterval: f.interval, Applications: added}
+	spec := testnet.Spec{Name: "dev", BlockInterval: f.interval, Applications: append(added, instances...)}
 	if spec.Nodes, err = testnet.LocalNodes(powers...); err != nil {
 		return view, err
 	}
@@ -194,7 +222,10 @@ func writeDevNetwork(f devFlags) (view networkView, err error) {
 	if err != nil {
 		return view, err
 	}
-	return writeNetwork(dir, spec, commands)
+	if view, err = writeNetwork(dir, spec, commands); err != nil {
+		return view, err
+	}
+	return view, f.evm.writeKeys(view.Home)
 }
 
 // devApplications returns the applications that the flags name, and their commands.
@@ -292,7 +323,8 @@ func (c *cli) settleDemo(ctx context.Context, s *session, network networkView) (
 
 type devView struct {
 	networkView
-	Receipt receiptView `json:"receipt"`
+	Receipt receiptView    `json:"receipt"`
+	EVM     []instanceView `json:"evm,omitempty"`
 
 	once bool
 }
@@ -315,6 +347,7 @@ func (v devView) writeText(w io.Writer) {
 	for _, node := range v.Nodes {
 		fmt.Fprintf(w, "%s\t%s\t%s\n", node.Name, node.API, node.Metrics)
 	}
+	writeInstances(w, v.EVM)
 	fmt.Fprintf(w, "\nWatch it in a browser: %s\n", v.Nodes[0].API)
 	fmt.Fprintln(w, "\nFunded accounts:")
 	v.Accounts.writeText(w)

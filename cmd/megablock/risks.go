@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/apps"
+	"tidewater.example/megablock/client/evm"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/usertext"
 	"tidewater.example/megablock/internal/base/wait"
@@ -102,7 +103,8 @@ func risks(old, next *genesis.Charter, roster genesis.Roster, all networkStatus)
 		if _, builtIn := apps.Lookup(t.Name); part >= len(old.Applications) && !builtIn {
 			needQuorum("is known to have a program for "+t.Name, func(slot int) bool {
 				status := statusOf(slot)
-				return status != nil && (len(status.GetPrograms()) == 0 || slices.Contains(status.GetPrograms(), t.Name))
+				return status != nil && (len(status.GetPrograms()) == 0 || slices.Contains(status.GetPrograms(), t.Name) ||
+					evm.IsInstance(t.Application) && slices.Contains(status.GetPrograms(), evmProgram))
 			})
 		}
 		// One that cannot undo work has one program at a time, which is replaced only afterwards.

@@ -119,6 +119,9 @@ func (c *cli) deliver(ctx context.Context, s *session, f signingFlags, legs []fo
 		return nil, err
 	}
 	if f.prepare != "" {
+		if t, err = s.pad(ctx, t); err != nil {
+			return nil, err
+		}
 		return s.prepare(ctx, f, t)
 	}
 	if err := s.addSigners(ctx, &t, f); err != nil {
@@ -128,13 +131,16 @@ func (c *cli) deliver(ctx context.Context, s *session, f signingFlags, legs []fo
 }
 
 func (c *cli) dispatch(ctx context.Context, s *session, f signingFlags, t client.Transaction) (view, error) {
-	switch {
+	switch t, err := s.pad(ctx, t); {
+	case err != nil:
+		return nil, err
 	case f.dryRun:
 		return s.dryRun(ctx, t)
 	case f.signOnly:
 		return s.signOnly(ctx, t)
+	default:
+		return c.send(ctx, s, t)
 	}
-	return c.send(ctx, s, t)
 }
 
 // isUnauthorized reports whether a transaction was rejected for its keys, and so used no reference.

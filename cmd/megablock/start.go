@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/apps"
+	"tidewater.example/megablock/client/evm"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/node"
@@ -28,7 +29,7 @@ func (c *cli) nodeOptions() (node.Options, error) {
 	self, err := os.Executable()
 	return node.Options{
 		Home: c.home, Logger: c.logger(settings.Log), Release: release(),
-		AppCommand: []string{self, "app"}, BuiltIn: apps.Names(),
+		AppCommand: []string{self, "app"}, BuiltIn: apps.Names(), Programs: map[string]string{evm.Program: evmProgramBeside(self)},
 		RenewPass: func(ctx context.Context) error { return renewPass(ctx, c.home) },
 	}, err
 }

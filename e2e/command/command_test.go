@@ -75,7 +75,7 @@ func TestDevAsANewUser(t *testing.T) {
 	WantText(t, Body(t)(http.Get(urls[2])), "megablock_supervise_restarts_total")
 
 	pidFiles, _ := filepath.Glob(filepath.Join(dir, "*/run/*.pid"))
-	if len(pidFiles) != 2*14 {
+	if len(pidFiles) != 2*16 {
 		t.Errorf("found %d pid files, want one for each node and application", len(pidFiles))
 	}
 	var pids []int

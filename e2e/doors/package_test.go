@@ -26,6 +26,8 @@ func TestTheDebianPackageInstallsANodeThatSettlesABundle(t *testing.T) {
 	WantText(t, ReadFile(t, filepath.Join(root, "etc/passwd")), "megablock:", "/var/lib/megablock")
 	WantText(t, ReadFile(t, filepath.Join(root, "usr/lib/systemd/system/megablock.service")), "User=megablock")
 	WantText(t, tool(t, filepath.Join(root, "usr/bin/megablock"), "dev", "--once", "--validators", "2"), "applied")
+	WantText(t, tool(t, filepath.Join(root, "usr/bin/megablock"), "dev", "--once", "--validators", "1", "--evm", "1", "--json"), "chain_id")
+	WantText(t, ReadFile(t, filepath.Join(root, "usr/share/doc/megablock/evm/COPYING.LESSER")), "LESSER GENERAL PUBLIC LICENSE")
 
 	dpkg("--purge", "megablock")
 	if home, err := os.Stat(filepath.Join(root, "var/lib/megablock")); err != nil || home.Mode().Perm() != 0o700 {

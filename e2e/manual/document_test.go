@@ -109,6 +109,15 @@ func TestTheTypeScriptGuide(t *testing.T) {
 	follow(t, "../../docs/use/guide-typescript.md", "../../clients/typescript/examples/settle.ts")
 }
 
+func TestTheSolidityGuide(t *testing.T) {
+	Need(t, "bash", "jq", "node", "npm")
+	if _, err := os.Stat("../../evm/node_modules"); err != nil {
+		t.Skip("it installs packages, so run npm ci in evm first")
+	}
+	TakeSlot(t)
+	follow(t, "../../docs/use/guide-solidity.md", "../../evm/examples/Toll.sol")
+}
+
 func TestTheCouncilsGuide(t *testing.T) {
 	Need(t, "bash")
 	TakeSlot(t)

@@ -1,12 +1,13 @@
 import { shelf } from "#platform";
 import { Lapsed, OtherPayment, proven, Refused, Unanswered, Unpaid, Unsettled, wellFormed } from "./errors.js";
-import { empty, equal, hash, hex, unhex, utf8 } from "./format/bytes.js";
+import { concat, empty, equal, hash, hex, unhex, utf8 } from "./format/bytes.js";
 import type { Charter, Genesis } from "./format/genesis.js";
 import { chargeOf, openingsOf, priceOf, rowsNeeded } from "./format/price.js";
-import { nodePart } from "./format/results.js";
+import { decodeOutputs, nodePart, type Outcome, type Output } from "./format/results.js";
 import { hasUsed } from "./format/row.js";
-import { type Body, decodeTransaction, doTheSame, expiryOf, maxKeyBytes, memoBytes, type SignedTransaction } from "./format/transaction.js";
+import { assemble, type Body, decodeTransaction, doTheSame, encodeBody, expiryOf, maxKeyBytes, memoBytes, type SignedTransaction } from "./format/transaction.js";
 import type { Address } from "./format/values.js";
+import { Outcome_Status } from "./gen/megablock/api/v1/api_pb.js";
 import { callMs, Chain } from "./net/chain.js";
 import { type Fate, Fates } from "./net/fates.js";
 import { completePage, findAbsence, findNewest, type Page, type Paging, readPage } from "./net/histories.js";
@@ -143,6 +144,22 @@ export class Client {
     await this.#learnCharters(limits, height);
     const [charter, body] = [this.#verifier.charterAt(height + 1), bodyFor(transaction, this.genesis.hash, 1n, 0n, this.#verifier.time)];
     return priceOf(charter, body) + openingsOf(charter, body) + charter.prices.row * await this.#countRowless(rowsNeeded(body), limits);
+  }
+
+  /** What a transaction would do on the newest state, by one node's word. It signs nothing, so that node cannot send it. */
+  async dryRun(transaction: Transaction, limits: Limits = {}): Promise<{ outcome: Outcome; outputs: Output[] }> {
+    const body = bodyFor(transaction, this.genesis.hash, 1n);
+    const signature = new Uint8Array(64);
+    const seals = body.parties.flatMap(({ policy }) => Array.from({ length: policy.threshold }, (_, key) => ({ key, path: [], signature })));
+    const { bytes } = assemble(body, encodeBody(body), seals, [], signature);
+    return this.#ask(limits, readHedgeMs, async (node, signal) => {
+      const reply = await node.api.dryRun({ transaction: bytes, minHeight: BigInt(this.height) }, { signal, timeoutMs: callMs });
+      const { status = 0, leg = 0, code = "", reason = "" } = reply.outcome ?? {};
+      return {
+        outcome: status === Outcome_Status.APPLIED ? { status: "applied" } : { status: "rejected", leg, code, reason },
+        outputs: reply.legs.map(({ output }) => (output.length > 0 ? decodeOutputs(concat(Uint8Array.of(1), output))[0] : { values: [], events: [] })),
+      };
+    });
   }
 
   async #countRowless(accounts: Address[], limits: Limits): Promise<bigint> {

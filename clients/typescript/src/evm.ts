@@ -1,0 +1,137 @@
+// Legs for EVM instances, as "megablock/evm". The guide is docs/use/guide-solidity.md, and docs/reference/evm.md has the rules.
+import { keccak_256 } from "@noble/hashes/sha3";
+import type { Client, SubmitOptions } from "./client.js";
+import { wellFormed } from "./errors.js";
+import { concat, hex, unhex, utf8, Writer } from "./format/bytes.js";
+import type { Output } from "./format/results.js";
+import { type Feed, type Leg, leg } from "./format/transaction.js";
+import { Address, decodeCall, encodeCall, type Value, writeValue } from "./format/values.js";
+import type { Limits } from "./net/router.js";
+import type { Signer, Terms } from "./signing.js";
+import type { Receipt } from "./verify/verifier.js";
+
+export type Hex = `0x${string}`;
+
+/**
+ * A piece of calldata. Bytes stand for themselves, so the result of viem's `encodeFunctionData` is one piece.
+ * A bigint of up to 64 bits, a name, a Megablock address and a feed are one word each.
+ */
+export type Piece = Value | Feed;
+
+/** A leg in an instance, which `pad` may lengthen. `bare` is the size of its call without padding. */
+export interface EvmLeg extends Leg {
+  bare: number;
+}
+
+const [baseGas, gasPerByte, outputSlack, signatureBytes, maxDryRuns] = [250_000, 256, 256, 65, 36];
+
+const toHex = (bytes: Uint8Array): Hex => `0x${hex(bytes)}`;
+const valueOf = (piece: Piece): Piece => (typeof piece === "string" && piece.startsWith("0x") ? unhex(piece.slice(2)) : piece);
+const addressBytes = (address: Hex) => unhex(address.slice(2), 20);
+const isEvm = (leg: Leg): leg is EvmLeg => "bare" in leg;
+
+function evmLeg(instance: string, method: string, ...pieces: Piece[]): EvmLeg {
+  const made = leg(instance, method, ...pieces.map(valueOf));
+  return { ...made, bare: made.call.length };
+}
+
+/** The contract through which other contracts reach the purse, in every instance. */
+export const port: Hex = "0x00000000000000000000000000000000004d4200";
+
+/** The address by which contracts know a Megablock account. */
+export const addressOf = (account: Address): Hex => toHex(keccak_256(concat(utf8("megablock account"), account.bytes)).subarray(12));
+
+/** Calls a contract for the leg's account. A revert rejects the bundle. */
+export const call = (instance: string, to: Hex, ...pieces: Piece[]): EvmLeg => evmLeg(instance, "call", addressBytes(to), ...pieces);
+
+/** Takes an asset from the purse, and gives it to an address as tokens. */
+export const deposit = (instance: string, to: Hex | Address, asset: string, amount: bigint | "all" | Feed): EvmLeg =>
+  evmLeg(instance, "deposit", to instanceof Address ? to : addressBytes(to), asset, amount);
+
+/** Puts tokens of the leg's account into the purse. */
+export const withdraw = (instance: string, asset: string, amount: bigint | Feed): EvmLeg => evmLeg(instance, "withdraw", asset, amount);
+
+/** Like `call`, but for an Ethereum key. Once the bundle is complete, sign its `typedData` and add that by `withSignature`. */
+export function signed(instance: string, signer: { from: Hex; nonce: bigint | number; deadline: bigint; gas: bigint }, to: Hex, ...pieces: Piece[]): EvmLeg {
+  const { from, nonce, deadline, gas } = signer;
+  return evmLeg(instance, "eth_signed", new Uint8Array(signatureBytes), addressBytes(from), BigInt(nonce), deadline, gas, addressBytes(to), ...pieces);
+}
+
+const beforeSignature = concat(encodeCall("eth_signed"), Uint8Array.of(4, signatureBytes));
+const isSigned = (leg: Leg): leg is EvmLeg => isEvm(leg) && beforeSignature.every((byte, i) => leg.call[i] === byte);
+
+/** Returns a leg of `signed` with a signature. */
+export function withSignature(leg: Leg, signature: Hex): EvmLeg {
+  wellFormed(isSigned(leg), "only a leg that `signed` has made takes a signature");
+  return { ...leg, call: concat(beforeSignature, unhex(signature.slice(2), signatureBytes), leg.call.subarray(beforeSignature.length + signatureBytes)) };
+}
+
+const feedsOf = (legs: Leg[]) => legs.flatMap((leg, i) => (leg.feeds ?? []).map(({ offset, from }) => ({ leg: i, offset, from: from.leg, value: from.value })));
+
+/**
+ * What an Ethereum key signs for a bundle, by EIP-712. A leg without a party acts for `actor`, which is whoever will
+ * send the bundle: for a gateway, the answer of `megablock_actor`.
+ */
+export function typedData(chainId: number | bigint, actor: Hex | Address, legs: Leg[]) {
+  const sender = actor instanceof Address ? toHex(actor.bytes) : actor;
+  const covered = (leg: Leg) => (isSigned(leg) ? withSignature(leg, toHex(new Uint8Array(signatureBytes))).call.subarray(0, leg.bare) : leg.call);
+  return {
+    domain: { name: "Megablock", chainId },
+    primaryType: "Bundle" as const,
+    types: {
+      Bundle: [{ name: "legs", type: "Leg[]" }, { name: "feeds", type: "uint256[]" }],
+      Leg: [{ name: "application", type: "string" }, { name: "actor", type: "bytes32" }, { name: "call", type: "bytes" }],
+    },
+    message: {
+      legs: legs.map((leg) => ({ application: leg.application, actor: leg.party ? toHex(leg.party.account.bytes) : sender, call: toHex(covered(leg)) })),
+      feeds: feedsOf(legs).flatMap(({ leg, offset, from, value }) => [leg, offset, from, value].map(BigInt)),
+    },
+  };
+}
+
+/** The parameter of a gateway's `megablock_sendBundle`. */
+export const forGateway = (legs: Leg[]) => ({ legs: legs.map(({ application, call }) => ({ application, call: toHex(call) })), feeds: feedsOf(legs) });
+
+/** Returns a leg whose call has at least some size. Padding is a last argument of nothing but dots. */
+export function padded(leg: EvmLeg, size: number): EvmLeg {
+  if (leg.call.length >= size) return leg;
+  return { ...leg, call: writeValue(new Writer().raw(leg.call.subarray(0, leg.bare)), ".".repeat(Math.max(1, size - leg.bare - 2))).done() };
+}
+
+/** Allows for refunds, which hide up to a fifth of the gas, and for numbers that get longer. */
+function comfortableSize({ values, events }: Output): number {
+  const gas = events.map(decodeCall).reduce((sum, event) => sum + (event.name === "ran" ? Number(event.values[0]) : 0), 0);
+  const size = [...values, ...events].reduce((sum, item) => sum + item.length + 2, 2);
+  return Math.ceil(Math.max((gas * 1.5 - baseGas) / gasPerByte, size * 1.125 - outputSlack));
+}
+
+type Unproposed = Terms & { key: Signer; cosigners?: Signer[] };
+
+/**
+ * Returns the transaction with the padding that dry runs show its legs to need, and some to spare. Bytes buy a leg's gas, and the room for its logs.
+ * The signature of a `signed` leg covers the padding of all other kinds of leg, so with one of those in the bundle only the signed legs change.
+ */
+export async function pad<T extends Unproposed>(client: Client, transaction: T, limits: Limits = {}): Promise<T> {
+  const paddable = transaction.legs.some(isSigned) ? isSigned : isEvm;
+  const grown = (t: T, sizeOf: (i: number) => number): T => {
+    const legs = t.legs.map((leg, i) => (paddable(leg) ? padded(leg, sizeOf(i)) : leg));
+    return legs.every((leg, i) => leg === t.legs[i]) ? t : { ...t, legs };
+  };
+  for (let runs = 0; runs < maxDryRuns; runs++) {
+    const { outcome, outputs } = await client.dryRun(transaction, limits);
+    if (outcome.status === "applied") {
+      const roomy = grown(transaction, (i) => (outputs[i] ? comfortableSize(outputs[i]) : 0));
+      return roomy !== transaction && (await client.dryRun(roomy, limits)).outcome.status === "applied" ? roomy : transaction;
+    }
+    const needed = outcome.code === "padding" ? Number(/^the call needs (\d{1,6}) bytes$/.exec(outcome.reason)?.[1] ?? 0) : 0;
+    const next = grown(transaction, (i) => (i === outcome.leg ? needed : 0));
+    if (next === transaction) break;
+    transaction = next;
+  }
+  return transaction;
+}
+
+/** Is `client.submit` after `pad`. */
+export async function submit(client: Client, transaction: Unproposed, options: SubmitOptions = {}): Promise<Receipt> {
+  return client.submit(await pad(client, transaction, options), options);
+}

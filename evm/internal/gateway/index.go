@@ -1,0 +1,157 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"tidewater.example/megablock/evm/internal/machine"
+	"tidewater.example/megablock/format"
+)
+
+// An index is a gateway's database. Its blocks can be made again from the instance's history, so they are not synced. The
+// transactions that wait cannot, so each is synced before it is acknowledged, and is deleted in the write that adds its block.
+type index struct{ db *pebble.DB }
+
+// The first byte of each kind of key, with what follows it and what it holds. Values are RLP.
+const (
+	keyProgress    = 'm' // a progress
+	keyBlock       = 'b' // number: a block
+	keyBlockNumber = 'h' // block hash: its number
+	keyIncluded    = 't' // number, index: an included
+	keyPlace       = 'x' // transaction hash: a place
+	keyNonce       = 'n' // address: the nonce after its last transaction
+	keyWaiting     = 'w' // transaction hash: a waiting
+)
+
+// A progress says how far the index has come.
+type progress struct {
+	Identity      format.Hash // of the network and the instance
+	Chain         uint64
+	First, Latest uint64        // blocks; both are zero before there is any
+	Receipts      uint64        // up to the latest block
+	Next          format.Height // the first that it lacks
+}
+
+// A place is that of a transaction.
+type place struct{ Number, Index uint64 }
+
+func blockKey(number uint64) []byte { return binary.BigEndian.AppendUint64([]byte{keyBlock}, number) }
+
+func (p place) key() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{keyIncluded}, p.Number), p.Index)
+}
+
+func keyOf(kind byte, name []byte) []byte { return append([]byte{kind}, name...) }
+
+func openIndex(dir string, log *slog.Logger) (*index, error) {
+	options := &pebble.Options{Logger: pebbleLog{log}, MemTableSize: 32 << 20, CacheSize: 64 << 20}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Most hashes that are asked for are not there yet.
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return nil, fmt.Errorf("open the index in %s, which only one gateway can use: %w", dir, err)
+	}
+	return &index{db}, nil
+}
+
+type pebbleLog struct{ log *slog.Logger }
+
+func (pebbleLog) Infof(string, ...any)              {}
+func (l pebbleLog) Errorf(text string, args ...any) { l.log.Error(fmt.Sprintf(text, args...)) }
+func (pebbleLog) Fatalf(text string, args ...any)   { panic(fmt.Sprintf(text, args...)) }
+
+// load returns nil if the key is absent.
+func load[T any](x *index, key []byte) (*T, error) {
+	encoded, closer, err := x.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	value := new(T)
+	return value, rlp.DecodeBytes(encoded, value)
+}
+
+// scan yields the values from one key up to another.
+func scan[T any](x *index, from, before []byte) iter.Seq2[*T, error] {
+	return func(yield func(*T, error) bool) {
+		it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: before})
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer it.Close()
+		for it.First(); it.Valid(); it.Next() {
+			if value := new(T); !yield(value, rlp.DecodeBytes(it.Value(), value)) {
+				return
+			}
+		}
+		if it.Error() != nil {
+			yield(nil, it.Error())
+		}
+	}
+}
+
+func (x *index) block(number uint64) (*block, error) { return load[block](x, blockKey(number)) }
+
+func (x *index) transactions(number uint64) iter.Seq2[*included, error] {
+	return scan[included](x, place{number, 0}.key(), place{number + 1, 0}.key())
+}
+
+func (x *index) placeOf(hash common.Hash) (*place, error) {
+	return load[place](x, keyOf(keyPlace, hash[:]))
+}
+
+// nonceOf is at most the account's nonce, which contracts and delegations raise too.
+func (x *index) nonceOf(a common.Address) (uint64, error) {
+	nonce, err := load[uint64](x, keyOf(keyNonce, a[:]))
+	if nonce == nil {
+		return 0, err
+	}
+	return *nonce, err
+}
+
+// A write collects changes that take effect together.
+type write struct {
+	batch *pebble.Batch
+	err   error
+}
+
+func (x *index) write() *write { return &write{batch: x.db.NewBatch()} }
+
+func (w *write) set(key []byte, value any) {
+	encoded, err := rlp.EncodeToBytes(value)
+	w.err = errors.Join(w.err, err, w.batch.Set(key, encoded, nil))
+}
+
+func (w *write) forget(hash common.Hash) {
+	w.err = errors.Join(w.err, w.batch.Delete(keyOf(keyWaiting, hash[:]), nil))
+}
+
+func (w *write) addBlock(chain uint64, b *block) {
+	w.set(blockKey(b.Number), b)
+	w.set(keyOf(keyBlockNumber, machine.BlockHash(chain, b.Number).Bytes()), b.Number)
+	for i := range b.txs {
+		t, at := &b.txs[i], place{b.Number, uint64(i)}
+		w.set(at.key(), t)
+		w.set(keyOf(keyPlace, t.Hash[:]), at)
+		w.set(keyOf(keyNonce, t.Run.From[:]), t.Run.Nonce+1)
+		w.forget(t.Hash)
+	}
+}
+
+func (w *write) commit(options *pebble.WriteOptions) error {
+	defer w.batch.Close()
+	if w.err != nil {
+		return w.err
+	}
+	return w.batch.Commit(options)
+}

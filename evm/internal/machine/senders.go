@@ -1,0 +1,90 @@
+package machine
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"tidewater.example/megablock/client/evm"
+)
+
+// Bounds on signed Ethereum transactions. The shortest is below any with a real signature, and keeps the bytes
+// of each worth its recovery. The longest leaves room for the Megablock transaction around it.
+const (
+	MinTxBytes, MaxTxBytes = 64, 120 << 10
+	MaxSent                = 256 // in one leg
+)
+
+// Decode decodes a signed transaction, of a kind that an instance can run.
+func Decode(raw []byte) (*types.Transaction, error) {
+	if len(raw) < MinTxBytes || len(raw) > MaxTxBytes {
+		return nil, fmt.Errorf("a transaction has %d to %d bytes, not %d", MinTxBytes, MaxTxBytes, len(raw))
+	}
+	tx := new(types.Transaction)
+	switch err := tx.UnmarshalBinary(raw); {
+	case err != nil:
+		return nil, err
+	case tx.Type() == types.BlobTxType:
+		return nil, errors.New("transaction type not supported: there are no blobs")
+	case !tx.Protected() || tx.ChainId().Sign() <= 0 || !tx.ChainId().IsUint64():
+		return nil, errors.New("only replay-protected (EIP-155) transactions allowed")
+	case tx.Gas() > evm.MaxGas:
+		return nil, fmt.Errorf("%w: the most is %d", core.ErrGasLimitTooHigh, evm.MaxGas)
+	}
+	return tx, nil
+}
+
+// signers holds recoveries by the hash of all that decides them, so they may outlive a leg. Recovery costs several times
+// as much as a transfer's execution. A goroutine that finds one under way waits for that. They take about 250 bytes each.
+var signers = lru.NewCache[[sha256.Size]byte, func() (common.Address, error)](1 << 17)
+
+func recoverOnce(key [sha256.Size]byte, recovery func() (common.Address, error)) (common.Address, error) {
+	once, ok := signers.Get(key)
+	if !ok {
+		once = sync.OnceValues(recovery)
+		signers.Add(key, once)
+	}
+	return once()
+}
+
+// Sender returns who signed a transaction, which [Decode] has made from raw.
+func Sender(tx *types.Transaction, raw []byte) (common.Address, error) {
+	return recoverOnce(sha256.Sum256(raw), func() (common.Address, error) {
+		return types.LatestSignerForChainID(tx.ChainId()).Sender(tx)
+	})
+}
+
+// Signer returns who signed a digest, as ecrecover does.
+func Signer(digest [32]byte, signature [evm.SignatureBytes]byte) (common.Address, error) {
+	const noTransaction = 0x80 // None begins with this byte, so the two kinds of key cannot meet.
+	return recoverOnce(sha256.Sum256(append(append([]byte{noTransaction}, digest[:]...), signature[:]...)), func() (common.Address, error) {
+		if signature[64] -= 27; signature[64] > 1 {
+			return common.Address{}, errors.New("v is neither 27 nor 28")
+		}
+		key, err := crypto.Ecrecover(digest[:], signature[:])
+		if err != nil {
+			return common.Address{}, err
+		}
+		return common.Address(crypto.Keccak256(key[1:])[12:]), nil
+	})
+}
+
+// MessageOf returns the message of a transaction whose sender is known.
+func MessageOf(tx *types.Transaction, from common.Address) (*core.Message, error) {
+	return core.TransactionToMessage(tx, knownSender{from: from}, common.Big0)
+}
+
+type knownSender struct {
+	types.Signer
+	from common.Address
+}
+
+func (k knownSender) Sender(*types.Transaction) (common.Address, error) { return k.from, nil }
+func (k knownSender) Equal(types.Signer) bool                           { return false }
