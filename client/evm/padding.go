@@ -2,6 +2,8 @@ package evm
 
 import (
 	"context"
+	"crypto"
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"strings"
@@ -91,7 +93,7 @@ func Pad(ctx context.Context, c *client.Client, t client.Transaction) (client.Tr
 		return leg < len(t.Legs) && Runs(c, t.Legs[leg].App) && (!anySigned || IsSigned(t.Legs[leg].Call))
 	}
 	for runs := 1; ; runs++ {
-		trace, err := c.DryRun(ctx, t, client.ReadOptions{})
+		trace, err := dryRun(ctx, c, t)
 		if err != nil {
 			return t, nil, err
 		}
@@ -106,6 +108,22 @@ func Pad(ctx context.Context, c *client.Client, t client.Transaction) (client.Tr
 	}
 }
 
+// dryRun takes one of the first party's keys for the sender of a transaction that is to be proposed, and so has none yet.
+func dryRun(ctx context.Context, c *client.Client, t client.Transaction) (*client.Trace, error) {
+	if t.Key == nil && t.Signer == nil && len(t.Parties) > 0 && len(t.Parties[0].Policy.Keys) > 0 {
+		t.Signer = publicOnly{key: t.Parties[0].Policy.Keys[0]}
+	}
+	return c.DryRun(ctx, t, client.ReadOptions{})
+}
+
+// publicOnly is enough of a signer for a dry run, which signs nothing.
+type publicOnly struct {
+	crypto.Signer
+	key format.Address
+}
+
+func (p publicOnly) Public() crypto.PublicKey { return ed25519.PublicKey(p.key[:]) }
+
 // withSpare adds padding to the legs that came near their limits, unless that takes the bundle over its own.
 func withSpare(ctx context.Context, c *client.Client, t client.Transaction, trace *client.Trace, paddable func(int) bool) (client.Transaction, *client.Trace, error) {
 	roomy, grown := t, false
@@ -116,7 +134,7 @@ func withSpare(ctx context.Context, c *client.Client, t client.Transaction, trac
 		}
 	}
 	if grown {
-		if again, err := c.DryRun(ctx, roomy, client.ReadOptions{}); err == nil && again.Outcome.Status == format.Applied {
+		if again, err := dryRun(ctx, c, roomy); err == nil && again.Outcome.Status == format.Applied {
 			return roomy, again, nil
 		}
 	}

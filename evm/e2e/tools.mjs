@@ -60,8 +60,8 @@ async function settle(legs, want = "applied") {
   return receipt;
 }
 
-function command(line) {
-  const { stdout, stderr } = spawnSync(MEGABLOCK, ["tx", "--from", "alice", "--timeout", "4m", ...line.split(" ")], { encoding: "utf8" });
+function command(line, verb = "tx --from alice") {
+  const { stdout, stderr } = spawnSync(MEGABLOCK, `${verb} --timeout 4m ${line}`.split(" "), { encoding: "utf8" });
   return stdout + stderr;
 }
 
@@ -127,6 +127,12 @@ await step("one bundle borrows, swaps in bankB, pays in bankA and repays, or cha
   const line = `lending flash USD 50000, bankB call ${desk} swap(address,bytes32,bytes32) ${router} USD bankA-TD, bankA deposit ${payee} bankA-TD all, ` +
     "ledger withdraw EUR 60000, exchange swap 0 EUR all 1, lending settle USD 0";
   assert.match(command(line), /bytes of padding[^]*outcome +applied/);
+});
+
+await step("a leg that is prepared for later is padded before it is sealed", async () => {
+  const file = `${MEGABLOCK_HOME}/deal.json`;
+  command(`--reference 1 --prepare ${file} bankB call ${desk} burn(uint256) 600000`);
+  assert.match(command(file, "send --sponsor alice"), /bytes of padding[^]*outcome +applied/);
 });
 
 await step("a contract tells the oracle's price from a typed one", async () => {

@@ -37,7 +37,7 @@ var (
 type waiting struct {
 	Tx      *types.Transaction
 	From    common.Address
-	Arrived uint64 // in Unix seconds
+	Arrived uint64 // in Unix nanoseconds
 
 	sent bool
 	// What earlier envelopes have taught: that it needs one of its own, of some size, and perhaps with growth.
@@ -97,17 +97,31 @@ func (p *pool) check(w *waiting, nonce uint64) error {
 	return nil
 }
 
-// add takes a transaction, in place of any with the same nonce.
-func (p *pool) add(w *waiting, nonce uint64) {
-	if q := p.queues[w.From]; q != nil && q.txs[w.Tx.Nonce()] != nil {
-		p.remove(q.txs[w.Tx.Nonce()], fmt.Errorf("transaction %s has replaced it", w.Tx.Hash()))
+// add takes a transaction, in place of an older one with the same nonce that has never been sent. Another may have come or
+// left since [pool.check], and a crash may have brought back one that was replaced, so add may yet drop it and return why.
+func (p *pool) add(w *waiting, nonce uint64) error {
+	q := p.queues[w.From]
+	if q == nil {
+		q = &queue{txs: map[uint64]*waiting{}}
+		p.queues[w.From] = q
 	}
-	if p.queues[w.From] == nil {
-		p.queues[w.From] = &queue{txs: map[uint64]*waiting{}}
+	defer p.advance(w.From, nonce)
+	var refusal error
+	switch held := q.txs[w.Tx.Nonce()]; {
+	case w.Tx.Nonce() < max(nonce, q.next):
+		refusal = errNonceUsed
+	case held != nil && (held.sent || held.Arrived > w.Arrived):
+		refusal = errUnderWay
+	case held != nil:
+		p.remove(held, fmt.Errorf("transaction %s has replaced it", w.Tx.Hash()))
 	}
-	p.queues[w.From].txs[w.Tx.Nonce()], p.byHash[w.Tx.Hash()] = w, w
+	if refusal != nil {
+		p.dropped(w, refusal)
+		return refusal
+	}
+	q.txs[w.Tx.Nonce()], p.byHash[w.Tx.Hash()] = w, w
 	p.bytes += int(w.Tx.Size())
-	p.advance(w.From, nonce)
+	return nil
 }
 
 // remove takes a transaction out if it is still there, and reports it as dropped unless why is nil.
@@ -165,7 +179,7 @@ func (p *pool) release(from common.Address) {
 func (p *pool) expire(now time.Time) {
 	for from, q := range p.queues {
 		for _, w := range q.txs {
-			if !q.taken && now.Sub(time.Unix(int64(w.Arrived), 0)) > gapLife {
+			if !q.taken && now.Sub(time.Unix(0, int64(w.Arrived))) > gapLife {
 				p.remove(w, fmt.Errorf("no transaction with nonce %d came for %v", q.next, gapLife))
 			}
 		}

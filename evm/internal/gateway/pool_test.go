@@ -100,7 +100,7 @@ func TestEveryTransactionRunsOnceOrIsDroppedWithAReason(t *testing.T) {
 			switch choice := dice.IntN(10); {
 			case choice < 5 && len(unsent) > 0:
 				must.Do(r.check(unsent[0], 0))
-				r.add(unsent[0], 0)
+				must.Do(r.add(unsent[0], 0))
 				unsent = unsent[1:]
 			case choice < 7:
 				if e := r.take(); e != nil {
@@ -146,8 +146,8 @@ func (r *rig) nonceOf(a common.Address) uint64 {
 func TestAFullStateIsMetWithGrowthAndThenWithADrop(t *testing.T) {
 	r := newRig(t)
 	first, second := signed(evmtest.NewWallet("a", 1), plain), signed(evmtest.NewWallet("b", 1), plain)
-	r.add(first, 0)
-	r.add(second, 0)
+	must.Do(r.add(first, 0))
+	must.Do(r.add(second, 0))
 	var story []string
 	for e := r.take(); e != nil; e = r.take() {
 		_, growth := e.leg("evm")
@@ -179,12 +179,20 @@ func TestThePoolsBounds(t *testing.T) {
 	want(at(4, 21_000), core.ErrNonceTooLow)
 	want(at(5+maxNonceLead, 21_000), core.ErrNonceTooHigh)
 	behindAGap := at(7, 21_000)
-	r.add(at(5, 21_000), 5)
-	r.add(behindAGap, 5)
+	must.Do(r.add(at(5, 21_000), 5))
+	must.Do(r.add(behindAGap, 5))
 	r.take()
 	want(at(5, 22_000), errUnderWay)
 	want(at(7, 22_000), nil)
-	if r.add(at(7, 22_000), 5); r.drops[behindAGap.Tx.Hash()] == nil || len(r.byHash) != 2 {
+	// These have passed the check just before the others came or were sent, or a crash has brought them back.
+	behindAGap.Arrived = 1
+	for _, late := range []*waiting{at(4, 23_000), at(5, 23_000), at(7, 23_000)} {
+		if r.add(late, 0) == nil || len(r.byHash) != 2 {
+			t.Errorf("a late transaction with nonce %d is taken", late.Tx.Nonce())
+		}
+	}
+	behindAGap.Arrived = 0
+	if r.add(at(7, 22_000), 5) != nil || r.drops[behindAGap.Tx.Hash()] == nil || len(r.byHash) != 2 {
 		t.Error("a transaction that was never sent is not replaced")
 	}
 	r.bytes += maxWaitingBytes / 2

@@ -56,7 +56,7 @@ func (g *Gateway) restore() error {
 		if err == nil {
 			err = g.enter(w, 0)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, errNonceUsed) && !errors.Is(err, errUnderWay) {
 			return err
 		}
 	}
@@ -75,7 +75,7 @@ func (g *Gateway) enter(w *waiting, nonce uint64) (err error) {
 			g.drop(w, nil)
 		default:
 			g.drops.Remove(w.Tx.Hash())
-			p.add(w, max(nonce, indexed))
+			err = p.add(w, max(nonce, indexed))
 		}
 	})
 	return err
@@ -90,7 +90,7 @@ func (g *Gateway) admit(ctx context.Context, raw []byte) (common.Hash, error) {
 	if err != nil {
 		return common.Hash{}, err
 	}
-	w := &waiting{Tx: tx, Arrived: uint64(time.Now().Unix())}
+	w := &waiting{Tx: tx, Arrived: uint64(time.Now().UnixNano())}
 	if w.From, err = types.LatestSignerForChainID(tx.ChainId()).Sender(tx); err != nil {
 		return common.Hash{}, fmt.Errorf("invalid sender: %w", err)
 	}
