@@ -13,12 +13,12 @@ func TestPaddingReachesItsSizeAndComesOffAgain(t *testing.T) {
 	bare := Call("bank", Port, format.Text("..x"), format.Uint(5)).Call
 	for _, size := range []int{0, len(bare), len(bare) + 1, len(bare) + 129, len(bare) + 130, 16_500, 100_000} {
 		padded := Padded(Padded(bare, size/2), size)
-		if _, err := format.ParseCall(padded); err != nil || len(padded) < size || len(padded) > max(size+2, len(bare)) || !bytes.Equal(Unpadded(padded), bare) {
+		if _, err := format.ParseCall(padded); err != nil || len(padded) < size || len(padded) > max(size+2, len(bare)) || !bytes.Equal(format.Unpadded(padded), bare) {
 			t.Errorf("for %d bytes it has %d (%v)", size, len(padded), err)
 		}
 	}
 	// These dots lie inside a value.
-	if call := Call("bank", Port, format.Bytes(format.Text("...").Append(nil))).Call; !bytes.Equal(Unpadded(call), call) {
+	if call := Call("bank", Port, format.Bytes(format.Text("...").Append(nil))).Call; !bytes.Equal(format.Unpadded(call), call) {
 		t.Error("calldata is taken for padding")
 	}
 	for _, gas := range []uint64{0, BaseGas + 1, MaxBundleGas, MaxGas} {

@@ -44,31 +44,12 @@ func Needed(outcome format.Outcome) (size int) {
 	return size
 }
 
-// IsPadding reports whether a value is padding if it comes last in a call: a text of nothing but dots.
-// At the end it moves no feed.
-func IsPadding(v format.Value) bool {
-	return v.Kind == format.KindText && v.Data != "" && strings.Trim(v.Data, ".") == ""
-}
-
-// Unpadded returns a call without its padding.
-func Unpadded(call []byte) []byte {
-	_, args, err := format.CutMethod(call)
-	for err == nil && len(args) > 0 {
-		var last format.Value
-		start := len(call) - len(args)
-		if last, args, err = format.CutValue(args); err == nil && len(args) == 0 && IsPadding(last) {
-			return call[:start:start]
-		}
-	}
-	return call
-}
-
 // Padded returns a call of at least some size, and at most two bytes more unless it has those already.
 func Padded(call []byte, size int) []byte {
 	if len(call) >= size {
 		return call
 	}
-	call = slices.Clip(Unpadded(call))
+	call = slices.Clip(format.Unpadded(call))
 	const leastFrame = 2 // the kind and the length
 	return format.Text(strings.Repeat(".", max(1, size-len(call)-leastFrame))).Append(call)
 }

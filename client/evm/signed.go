@@ -49,7 +49,7 @@ func Digest(chainID uint64, legs []format.SignedLeg, feeds []format.Feed) [32]by
 	var legHashes, feedWords []byte
 	for _, l := range legs {
 		if IsSigned(l.Call) {
-			l.Call = WithSignature(Unpadded(l.Call), [SignatureBytes]byte{})
+			l.Call = WithSignature(format.Unpadded(l.Call), [SignatureBytes]byte{})
 		}
 		legHashes = append(legHashes, keccak(keccak([]byte(legType)), keccak([]byte(l.App)), l.Actor[:], keccak(l.Call))...)
 	}

@@ -33,7 +33,7 @@ func (s *session) pad(ctx context.Context, t client.Transaction) (client.Transac
 
 // callTextOf shows a leg's call, with a count in place of any padding.
 func (s *session) callTextOf(leg format.Leg) string {
-	if bare := evm.Unpadded(leg.Call); len(bare) < len(leg.Call) && s.Client != nil && evm.Runs(s.Client, leg.App) {
+	if bare := format.Unpadded(leg.Call); len(bare) < len(leg.Call) && s.Client != nil && evm.Runs(s.Client, leg.App) {
 		return fmt.Sprintf("%s (and %d bytes of padding)", s.accounts.callText(bare), len(leg.Call)-len(bare))
 	}
 	return s.accounts.callText(leg.Call)

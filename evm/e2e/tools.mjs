@@ -60,9 +60,11 @@ async function settle(legs, want = "applied") {
   return receipt;
 }
 
+/** Runs a command that must succeed, and returns its output. */
 function command(line, verb = "tx --from alice") {
-  const { stdout, stderr } = spawnSync(MEGABLOCK, `${verb} --timeout 4m ${line}`.split(" "), { encoding: "utf8" });
-  return stdout + stderr;
+  const { stdout, stderr, status } = spawnSync(MEGABLOCK, `${verb} --timeout 4m ${line}`.split(" "), { encoding: "utf8" });
+  assert.equal(status, 0, stdout + stderr);
+  return stdout;
 }
 
 let td, router, desk;
@@ -132,7 +134,12 @@ await step("one bundle borrows, swaps in bankB, pays in bankA and repays, or cha
 await step("a leg that is prepared for later is padded before it is sealed", async () => {
   const file = `${MEGABLOCK_HOME}/deal.json`;
   command(`--reference 1 --prepare ${file} bankB call ${desk} burn(uint256) 600000`);
+  spawnSync(MEGABLOCK, ["sign", file, "--key", "alice"]);
   assert.match(command(file, "send --sponsor alice"), /bytes of padding[^]*outcome +applied/);
+});
+
+await step("a repeat is the same payment, although its dry run finds no padding", async () => {
+  for (let i = 0; i < 2; i++) command(`--reference 2 bankB call ${desk} burn(uint256) 600000`);
 });
 
 await step("a contract tells the oracle's price from a typed one", async () => {

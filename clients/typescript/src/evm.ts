@@ -5,7 +5,7 @@ import { wellFormed } from "./errors.js";
 import { concat, hex, unhex, utf8, Writer } from "./format/bytes.js";
 import type { Output } from "./format/results.js";
 import { type Feed, type Leg, leg } from "./format/transaction.js";
-import { Address, decodeCall, encodeCall, type Value, writeValue } from "./format/values.js";
+import { Address, decodeCall, encodeCall, unpadded, type Value, writeValue } from "./format/values.js";
 import type { Limits } from "./net/router.js";
 import type { Signer, Terms } from "./signing.js";
 import type { Receipt } from "./verify/verifier.js";
@@ -18,9 +18,9 @@ export type Hex = `0x${string}`;
  */
 export type Piece = Value | Feed;
 
-/** A leg in an instance, which `pad` may lengthen. `bare` is the size of its call without padding. */
+/** A leg in an instance, which `pad` may lengthen. */
 export interface EvmLeg extends Leg {
-  bare: number;
+  evm: true;
 }
 
 const [baseGas, gasPerByte, outputSlack, signatureBytes, maxDryRuns] = [250_000, 256, 256, 65, 36];
@@ -28,11 +28,10 @@ const [baseGas, gasPerByte, outputSlack, signatureBytes, maxDryRuns] = [250_000,
 const toHex = (bytes: Uint8Array): Hex => `0x${hex(bytes)}`;
 const valueOf = (piece: Piece): Piece => (typeof piece === "string" && piece.startsWith("0x") ? unhex(piece.slice(2)) : piece);
 const addressBytes = (address: Hex) => unhex(address.slice(2), 20);
-const isEvm = (leg: Leg): leg is EvmLeg => "bare" in leg;
+const isEvm = (leg: Leg): leg is EvmLeg => "evm" in leg;
 
 function evmLeg(instance: string, method: string, ...pieces: Piece[]): EvmLeg {
-  const made = leg(instance, method, ...pieces.map(valueOf));
-  return { ...made, bare: made.call.length };
+  return { ...leg(instance, method, ...pieces.map(valueOf)), evm: true };
 }
 
 /** The contract through which other contracts reach the purse, in every instance. */
@@ -74,7 +73,7 @@ const feedsOf = (legs: Leg[]) => legs.flatMap((leg, i) => (leg.feeds ?? []).map(
  */
 export function typedData(chainId: number | bigint, actor: Hex | Address, legs: Leg[]) {
   const sender = actor instanceof Address ? toHex(actor.bytes) : actor;
-  const covered = (leg: Leg) => (isSigned(leg) ? withSignature(leg, toHex(new Uint8Array(signatureBytes))).call.subarray(0, leg.bare) : leg.call);
+  const covered = (leg: Leg) => (isSigned(leg) ? unpadded(withSignature(leg, toHex(new Uint8Array(signatureBytes))).call) : leg.call);
   return {
     domain: { name: "Megablock", chainId },
     primaryType: "Bundle" as const,
@@ -95,7 +94,8 @@ export const forGateway = (legs: Leg[]) => ({ legs: legs.map(({ application, cal
 /** Returns a leg whose call has at least some size. Padding is a last argument of nothing but dots. */
 export function padded(leg: EvmLeg, size: number): EvmLeg {
   if (leg.call.length >= size) return leg;
-  return { ...leg, call: writeValue(new Writer().raw(leg.call.subarray(0, leg.bare)), ".".repeat(Math.max(1, size - leg.bare - 2))).done() };
+  const bare = unpadded(leg.call);
+  return { ...leg, call: writeValue(new Writer().raw(bare), ".".repeat(Math.max(1, size - bare.length - 2))).done() };
 }
 
 /** Allows for refunds, which hide up to a fifth of the gas, and for numbers that get longer. */

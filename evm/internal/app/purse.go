@@ -45,7 +45,7 @@ func fact(s format.Source, field uint64) common.Hash {
 	case field == 1:
 		return common.BytesToHash([]byte(evm.AddressOf(s.Actor).Value().Data))
 	case field == 2 && sound && s.Call != nil:
-		return crypto.Keccak256Hash(evm.Unpadded(s.Call))
+		return crypto.Keccak256Hash(format.Unpadded(s.Call))
 	case field == 3:
 		return machine.Word(uint64(s.Index))
 	case field == 4 && sound:

@@ -35,7 +35,7 @@ func Malformed(method string) error {
 
 // Unpadded returns a call's arguments without its padding.
 func Unpadded(args format.Values) format.Values {
-	if len(args) > 0 && evm.IsPadding(args[len(args)-1]) {
+	if len(args) > 0 && args[len(args)-1].IsPadding() {
 		return args[:len(args)-1]
 	}
 	return args

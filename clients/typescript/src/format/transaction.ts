@@ -3,7 +3,7 @@ import { bech32m } from "@scure/base";
 import { wellFormed } from "../errors.js";
 import { compare, decode, hash, hex, type Reader, tag, utf8, Writer, zeros } from "./bytes.js";
 import { type Path, readPath, writePath } from "./merkle.js";
-import { Address, decodeValues, showCall, showValue, type Value, writeValue } from "./values.js";
+import { Address, decodeValues, showCall, showValue, unpadded, type Value, writeValue } from "./values.js";
 
 const maxLegs = 16;
 const maxBytes = 128 << 10;
@@ -122,7 +122,7 @@ export const keyLifeOf = (body: Body): bigint => (body.once ? keyEndOf(body) - (
 
 /** Whether two bodies do the same for the same accounts, whoever signed and sent them, and whenever. */
 export function doTheSame(a: Body, b: Body): boolean {
-  const gist = ({ legs, memo, sender }: Body) => JSON.stringify([hex(memo), legs.map((l) => [l.application, hex(l.call), l.feeds ?? [], (l.party?.account ?? sender).hex])]);
+  const gist = ({ legs, memo, sender }: Body) => JSON.stringify([hex(memo), legs.map((l) => [l.application, hex(unpadded(l.call)), l.feeds ?? [], (l.party?.account ?? sender).hex])]);
   return gist(a) === gist(b);
 }
 

@@ -92,6 +92,18 @@ export function leadingValues(bytes: Uint8Array, kind: "call" | "values"): Value
   return values;
 }
 
+/** A call to an EVM instance without its padding, which is a last argument of nothing but dots. Any other call stays as it is. */
+export function unpadded(call: Uint8Array): Uint8Array {
+  try {
+    const { name, values } = decodeCall(call);
+    const last = values.pop();
+    const padded = ["send", "call", "eth_signed", "deposit", "withdraw"].includes(name) && typeof last === "string" && /^\.+$/.test(last);
+    return padded ? encodeCall(name, ...values) : call;
+  } catch {
+    return call;
+  }
+}
+
 /** A value as the command line writes it. */
 export function showValue(value: Value): string {
   if (typeof value === "bigint") return String(value);
