@@ -90,15 +90,11 @@ type Lanes interface {
 	// [format.MaxCutBytes].
 	Batches(ctx context.Context, cut format.Cut, proposer mesh.Peer) ([]*format.Batch, error)
 
-	// VouchedBatches is Batches for a vote. Once vouched is closed, an honest validator has
-	// checked the signatures, and a node that is behind with them checks them only afterwards.
-	VouchedBatches(ctx context.Context, cut format.Cut, proposer mesh.Peer, vouched <-chan struct{}) ([]*format.Batch, error)
-
 	// UncheckedBatches is Batches for running ahead. On the proposer, or a node that is behind, they
 	// may be neither verified nor on disk, so no vote may rest on it.
 	UncheckedBatches(ctx context.Context, cut format.Cut, proposer mesh.Peer) ([]*format.Batch, error)
 
-	// Behind reports whether this node leaves signatures to others for now, and so has little to cut.
+	// Behind reports whether this node is behind with signatures, and so has little to cut.
 	Behind() bool
 
 	// Outrun says that this node is still verifying a block well after others have vouched for it.

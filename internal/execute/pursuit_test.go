@@ -35,10 +35,6 @@ func (l *thinLanes) Batches(ctx context.Context, cut format.Cut, _ mesh.Peer) ([
 	return nil, errFetched
 }
 
-func (l *thinLanes) VouchedBatches(ctx context.Context, cut format.Cut, proposer mesh.Peer, _ <-chan struct{}) ([]*format.Batch, error) {
-	return l.Batches(ctx, cut, proposer)
-}
-
 // Each round that fails for want of one vote leaves the faulty a polka that only they can complete.
 // With those they can have two blocks be the valid one by turns, for as long as they like.
 func TestBlocksThatAreValidByTurnsAreAllFetchedInTheEnd(t *testing.T) {

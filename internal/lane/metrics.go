@@ -12,8 +12,8 @@ type metrics struct {
 	handedOff, signatures         prometheus.Counter
 	invalid, overCredit, resent   prometheus.Counter
 	fetchedBytes, servedBytes     prometheus.Counter
-	vouched, overShare            prometheus.Counter
-	unordered, owed, tardy        prometheus.Gauge
+	overShare                     prometheus.Counter
+	unordered, tardy              prometheus.Gauge
 	verifierFaults                prometheus.Counter
 	verifySeconds                 prometheus.Histogram
 }
@@ -40,10 +40,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		resent:         counter("resent_batches_total", "Our batches sent again to a peer that may have lost them."),
 		fetchedBytes:   counter("fetched_bytes_total", "Bytes fetched from peers."),
 		servedBytes:    counter("served_bytes_total", "Bytes that peers fetched from us."),
-		vouched:        counter("vouched_total", "Transactions whose signatures were taken on others' word."),
-		owed: factory.NewGauge(prometheus.GaugeOpts{
-			Name: prefix + "owed_weight", Help: "Weight, about bytes, that was taken on others' word and is not checked yet.",
-		}),
 		tardy: factory.NewGauge(prometheus.GaugeOpts{
 			Name: prefix + "tardy", Help: "Lanes that had kept batches from a quorum at our last cut.",
 		}),

@@ -102,7 +102,6 @@ func TestGroupsGrowWithTheRate(t *testing.T) {
 // A third of the lanes is restricted, and a worker never gets to the end of their batches.
 func TestRestrictedLanesNeitherShrinkTheOthersGroupsNorMakeANodeSeemStarved(t *testing.T) {
 	p, roster := testPool(100)
-	p.proposes = false
 	txs, groups := newTxs(15), 0
 	for ms, open := 0, 0; ms < 960 || open > 0; ms++ { // to the end of a group
 		now := epoch.Add(time.Duration(ms) * time.Millisecond)

@@ -28,8 +28,7 @@ type walk struct {
 
 	bytes, maxBytes int
 
-	vouched <-chan struct{} // see [Lanes.VouchedBatches]
-	defers  bool            // it does not have what it finds verified yet
+	defers bool // it does not have what it finds verified
 }
 
 type trail struct {

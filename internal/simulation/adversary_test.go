@@ -345,10 +345,6 @@ func (l crookedLanes) Batches(ctx context.Context, cut format.Cut, proposer mesh
 	return l.adversary.oracle.walk(cut)
 }
 
-func (l crookedLanes) VouchedBatches(ctx context.Context, cut format.Cut, proposer mesh.Peer, _ <-chan struct{}) ([]*format.Batch, error) {
-	return l.Batches(ctx, cut, proposer)
-}
-
 func (l crookedLanes) UncheckedBatches(ctx context.Context, cut format.Cut, proposer mesh.Peer) ([]*format.Batch, error) {
 	return l.Batches(ctx, cut, proposer)
 }

@@ -1,5 +1,7 @@
 # Signatures that a starved voter owes
 
+**This design has been [deleted](#deleted-after-all).** [The patch](owed-signatures.patch) restores it.
+
 A validator that has lost half its cores votes nil, and loses every round that needs it. So it may take signatures on the word of over a third of the power.
 This entry has the lanes' side: who may skip, and how the check is made up for. The code is `internal/lane/vouch.go` and `debt.go`.
 
@@ -46,3 +48,22 @@ Vouching lets over a third commit an unsigned transaction (K67). So we tried to 
 | Every signature checked | 18,505 | 16,541 | 19 |
 
 That is the collapse again, so vouching stays, as a limit. A forgery that has been found is now noted with the debt, and the next run accepts no cut while it looks for it again.
+
+## Deleted after all
+
+[The vector verifier](vector-verifier.md) made a check two to five times as cheap, so every voter now checks every signature, and a forgery takes a whole quorum. That deleted the notes in the log, its exception from pruning, the error that stopped a node for good, and two metrics.
+A node that follows a decided height used to owe those checks too. It now skips them, as one that catches up always has, so a trailing validator has less to do than before.
+
+What is lost is the voter that a quorum needs, and that cannot check the chain's rate. One run each of `TestAStarvedVoterThatIsNeededKeepsUp`, in fake time, where a third of 13 validators is paused and one other checks five times as slowly as it could, on one core of three:
+
+| That validator's verifier | µs a signature in the rig, before the factor of five | p99, ms |
+|---|---|---|
+| The library, with vouching | 16 | under 2,000 |
+| The library | 16 | 6,660 to 7,065 in three runs |
+| AVX2 | 7.2 | 1,773 |
+| IFMA | 3.6 | 423 |
+
+The costs are the rig's old one, times the ratios that were measured on Zen 3 and Zen 5. The second row is now a test of a known issue.
+To skip the checks for the prevote and make them before the precommit would not help there: that voter's limit is its rate, and not its delay.
+
+The scene with forging proposers had met its forgeries by luck, since a proposer mostly builds its cut before the rig planted one. The rig now puts one into each of an attacker's cuts.

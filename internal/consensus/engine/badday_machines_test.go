@@ -35,13 +35,15 @@ const (
 
 	// These are the wall time for each transaction.
 	costSignature = 16 * time.Microsecond
-	costParse     = 2 * time.Microsecond
-	costSegment   = 5500 * time.Nanosecond // with the ordering; width 2
-	costPasses    = 3500 * time.Nanosecond // only the proposer
-	costLegs      = 2200 * time.Nanosecond
-	costApply     = 2 * time.Microsecond
-	costRestore   = 2 * time.Microsecond // in a leap: the node's own state
-	costWrites    = 2 * time.Microsecond // and the applications'; width 3
+	// costVectorSignature is that with IFMA, by their ratio of 1.6 to 7.1 on one machine.
+	costVectorSignature = 3600 * time.Nanosecond
+	costParse           = 2 * time.Microsecond
+	costSegment         = 5500 * time.Nanosecond // with the ordering; width 2
+	costPasses          = 3500 * time.Nanosecond // only the proposer
+	costLegs            = 2200 * time.Nanosecond
+	costApply           = 2 * time.Microsecond
+	costRestore         = 2 * time.Microsecond // in a leap: the node's own state
+	costWrites          = 2 * time.Microsecond // and the applications'; width 3
 
 	timeSlice = 3 * time.Millisecond
 	crawl     = 6
@@ -56,6 +58,7 @@ type machine struct {
 	slowness float64
 	steal    float64 // the share of the time for which its host takes the cores away
 	memo     testMemo
+	vector   atomic.Bool // it has IFMA
 	lame     atomic.Bool // a signature takes it five times as long, on one core
 	blind    atomic.Bool // every signature seems right to it
 	crawls   atomic.Bool // all but its packets take it crawl times as long
@@ -130,6 +133,9 @@ func (m *machine) All(claims []format.Claim, _ []*signature.Hint) bool {
 func (m *machine) Each(claims []format.Claim, _ bool) (right []bool, _ []signature.Hint) {
 	width := min(1+len(claims)**txScale/384, 3)
 	wall := perTx(costSignature, len(claims))
+	if m.vector.Load() {
+		wall = perTx(costVectorSignature, len(claims))
+	}
 	if m.lame.Load() {
 		wall, width = 5*wall, 1
 	}

@@ -122,6 +122,9 @@ func (l dayLanes) Cut(round, failed int, below []*format.Batch) format.Cut {
 	if l.node.attacks("censor") {
 		return nil
 	}
+	if l.node.attacks("forge") {
+		return l.node.withForgery(l.Lanes.Cut(round, failed, below))
+	}
 	return slices.DeleteFunc(l.Lanes.Cut(round, failed, below), func(run format.Run) bool {
 		return run.Lane == l.node.day.observer && l.node.attacks("shun", "usurp")
 	})
@@ -197,6 +200,19 @@ func (n *dayNode) batchesOf(manifest []byte) (batches []*format.Batch) {
 	return batches
 }
 
+// withForgery puts a forgery in the place of the node's own lane. Voters first meet it in the round.
+func (n *dayNode) withForgery(cut format.Cut) format.Cut {
+	b := n.stray(n.self, true)
+	if b == nil {
+		return cut
+	}
+	n.handlers[lane.TopicBatch.ID](n.Self(), b)
+	cut = slices.DeleteFunc(cut, func(run format.Run) bool { return run.Lane == n.self })
+	cut = append(cut, format.Run{Lane: n.self, Tip: must.Get(format.ParseBatch(b)).Digest, Count: 1})
+	slices.SortStableFunc(cut, func(a, b format.Run) int { return a.Lane - b.Lane })
+	return cut
+}
+
 func hasForgery(b *format.Batch) bool {
 	return slices.ContainsFunc(b.Txs, func(tx *format.Tx) bool { return bytes.Equal(tx.Legs[0].Call, make([]byte, 4)) })
 }
@@ -210,12 +226,6 @@ func (n *dayNode) Propose(ctx context.Context, round Round) ([]byte, error) {
 			if b := n.stray(owner, false); b != nil && owner != n.self {
 				n.handlers[lane.TopicBatch.ID](mesh.Peer(owner), b)
 			}
-		}
-		time.Sleep(30 * time.Millisecond)
-	}
-	if n.attacks("forge") { // Voters first meet it in the round.
-		if b := n.stray(n.self, true); b != nil {
-			n.handlers[lane.TopicBatch.ID](n.Self(), b)
 		}
 		time.Sleep(30 * time.Millisecond)
 	}

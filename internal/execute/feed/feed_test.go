@@ -62,7 +62,7 @@ func (n *node) Await(_ context.Context, height format.Height) (*certificate.Cert
 	return &certificate.Certificate{Manifest: &format.Manifest{Height: height}}, nil
 }
 
-func (n *node) VouchedBatches(ctx context.Context, _ format.Cut, _ mesh.Peer, _ <-chan struct{}) ([]*format.Batch, error) {
+func (n *node) DecidedBatches(ctx context.Context, _ format.Cut, _ mesh.Peer) ([]*format.Batch, error) {
 	n.record("lanes")
 	return nil, n.lanes(ctx)
 }

@@ -78,7 +78,6 @@ type Log struct {
 	written  uint64                 // calls of Put so far
 	unsynced map[format.Hash]uint64 // the last call of Put for each digest, until a sync covers it
 	pruned   format.Height          // what Prune was given, if nothing has been put since
-	keptFrom format.Height          // see [Log.Keep]
 	failure  error
 }
 
@@ -312,8 +311,7 @@ func (l *Log) Prune(below format.Height) error {
 	var kept, doomed []*file
 	l.mu.Lock()
 	for _, f := range l.files {
-		f.spent = f.spent || f.index.Load() != nil && f.until < below
-		if f.spent && (l.keptFrom == 0 || f.until < l.keptFrom) {
+		if f.index.Load() != nil && f.until < below {
 			doomed = append(doomed, f)
 		} else {
 			kept = append(kept, f)
@@ -332,21 +330,11 @@ func (l *Log) Prune(below format.Height) error {
 	return nil
 }
 
-// Keep has [Log.Prune] spare the entries whose Until is at least from. Zero ends that.
-func (l *Log) Keep(from format.Height) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.keptFrom = from
-}
-
-// Size returns the bytes that the log takes on disk, without those that stay only for [Log.Keep].
+// Size returns the bytes that the log takes on disk.
 func (l *Log) Size() (bytes int64) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for _, f := range l.files {
-		if f.spent {
-			continue
-		}
 		bytes += f.size
 		if index := f.index.Load(); index != nil {
 			bytes += index.fileBytes()

@@ -113,10 +113,6 @@ func (s *stage) Batches(context.Context, format.Cut, mesh.Peer) ([]*format.Batch
 	return s.batches, nil
 }
 
-func (s *stage) VouchedBatches(ctx context.Context, cut format.Cut, proposer mesh.Peer, _ <-chan struct{}) ([]*format.Batch, error) {
-	return s.Batches(ctx, cut, proposer)
-}
-
 func (s *stage) UncheckedBatches(ctx context.Context, cut format.Cut, proposer mesh.Peer) ([]*format.Batch, error) {
 	return s.Batches(ctx, cut, proposer)
 }
