@@ -72,6 +72,7 @@ func awaitSmallMegablock(t *testing.T, author *enginetest.Author, stockBatches i
 // At each of its turns the traitor orders the same 33 MB, and one tiny bundle. Then it runs all the tiny bundles in one megablock.
 // One validator is away, so the traitor's veto keeps the others from running any sooner, however the turns fall.
 //
+//gate:class quiet
 //gate:race never
 func TestReadingASmallMegablockTakesLittleMemory(t *testing.T) {
 	const traitor = 3

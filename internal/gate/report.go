@@ -128,6 +128,8 @@ func (r record) howToRepeat() string {
 	switch {
 	case r.job.stage == buildStage:
 		return ""
+	case r.job.stage == "release":
+		words = r.job.stage
 	case r.job.stage == "race":
 		words = "race " + r.job.test.name
 	case r.job.test != nil:
