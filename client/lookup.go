@@ -132,15 +132,9 @@ func (r reading) fate(id format.ID, reply *apiv1.GetReceiptsResponse) (*Fate, er
 }
 
 func (r reading) receipt(id format.ID, told *apiv1.Receipt, certificates []*apiv1.Certificate) (*Receipt, error) {
-	parsed, err := format.ParseReceipt(told.GetProof())
-	if err == nil {
-		err = parsed.Attach(told.GetOutputs())
-	}
+	parsed, err := parseReceiptOf(id, told)
 	if err != nil {
-		return nil, unverifiable("receipt: %w", err)
-	}
-	if parsed.ID != id {
-		return nil, unverifiable("a receipt for another transaction")
+		return nil, err
 	}
 	var evidence []byte
 	if len(certificates) > 0 {
@@ -151,6 +145,20 @@ func (r reading) receipt(id format.ID, told *apiv1.Receipt, certificates []*apiv
 		return nil, err
 	}
 	return r.verifier.receipt(certificate, parsed, nil)
+}
+
+func parseReceiptOf(id format.ID, told *apiv1.Receipt) (format.Receipt, error) {
+	parsed, err := format.ParseReceipt(told.GetProof())
+	if err == nil {
+		err = parsed.Attach(told.GetOutputs())
+	}
+	if err != nil {
+		return parsed, unverifiable("receipt: %w", err)
+	}
+	if parsed.ID != id {
+		return parsed, unverifiable("a receipt for another transaction")
+	}
+	return parsed, nil
 }
 
 // An inquiry tallies what endpoints say of one transaction.

@@ -2,6 +2,7 @@ package format
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"iter"
 	"math"
@@ -46,9 +47,30 @@ func (tx *Tx) Subjects(part Part, result *Result) iter.Seq[Subject] {
 	}
 }
 
-// Concerns reports whether a subject is among the transaction's [Tx.Subjects], given its receipt with the outputs.
+// SubjectsBy is [Tx.Subjects], given the transaction's receipt with the outputs.
+func (tx *Tx) SubjectsBy(r Receipt) iter.Seq[Subject] {
+	return tx.Subjects(r.Part, &Result{r.ID, r.Outcome, r.Outputs, r.Marks()})
+}
+
+// MaxWatchedAccounts bounds the accounts that one stream watches.
+const MaxWatchedAccounts = 10_000
+
+// ActivityDigest stands for the transactions that some accounts' histories have at one height. It is empty if there are none.
+// Nothing signs or commits to it: nodes only compare it.
+func ActivityDigest(ids []ID) []byte {
+	if len(ids) == 0 {
+		return nil
+	}
+	sum := sha256.New()
+	for i := range ids {
+		sum.Write(ids[i][:])
+	}
+	return sum.Sum(nil)
+}
+
+// Concerns reports whether a subject is among the transaction's [Tx.SubjectsBy].
 func (tx *Tx) Concerns(subject Subject, r Receipt) bool {
-	for s := range tx.Subjects(r.Part, &Result{r.ID, r.Outcome, r.Outputs, r.Marks()}) {
+	for s := range tx.SubjectsBy(r) {
 		if s == subject {
 			return true
 		}

@@ -92,7 +92,7 @@ func (s *Server) historyQuery(r *apiv1.GetHistoryRequest) (q activity.Query, _ e
 	known := slices.ContainsFunc(s.history.Book().Newest().Applications, func(t genesis.Tenant) bool { return t.Name == q.Application })
 	switch {
 	case s.config.Activity == nil:
-		return q, refuse(apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE, "this node has no index of histories")
+		return q, errNoIndex
 	case (r.GetAccount() == "") == (q.Application == ""), q.Application != "" && q.IsPayment():
 		return q, malformed("name an account, perhaps with a reference or an idempotency key, or else an application")
 	case !isOnePayment(q.Subject):
@@ -111,6 +111,8 @@ func (s *Server) historyQuery(r *apiv1.GetHistoryRequest) (q activity.Query, _ e
 	}
 	return q, nil
 }
+
+var errNoIndex = refuse(apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE, "this node has no index of histories")
 
 var errNotOnePayment = malformed("name a reference or an idempotency key of at most %d bytes, and not both", format.MaxKeyBytes)
 

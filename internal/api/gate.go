@@ -23,6 +23,7 @@ const (
 	maxTransactionRequestBytes = format.MaxTxBytes * 3 / 2
 	maxQuestionRequestBytes    = 2 * maxQuestionBytes
 	maxLookupRequestBytes      = 128 * maxLookups
+	maxWatchRequestBytes       = 48 * format.MaxWatchedAccounts
 	maxPlainRequestBytes       = 4 << 10
 	maxProbeBytes              = 256
 	// maxBatchBytes bounds a message of a submit stream: room for a batch of 256 KiB
@@ -64,6 +65,8 @@ func (p *pools) termsFor(path string) terms {
 		return terms{places: p.submitStreams, maxBytes: maxBatchBytes, duplex: true}
 	case apiv1connect.NodeServiceStreamMegablocksProcedure:
 		return terms{places: p.megablockStreams, maxBytes: maxPlainRequestBytes}
+	case apiv1connect.NodeServiceWatchProcedure:
+		return terms{places: p.watchStreams, maxBytes: maxWatchRequestBytes}
 	case apiv1connect.NodeServiceDryRunProcedure:
 		return terms{places: p.reads, maxBytes: maxTransactionRequestBytes}
 	case apiv1connect.NodeServiceQueryProcedure:

@@ -74,9 +74,8 @@ func (s *Server) StreamMegablocks(ctx context.Context, request *connect.Request[
 	}
 	for {
 		block, err := s.awaitMegablock(ctx, w)
-		why, _ := errors.AsType[refusal](err)
-		if ctx.Err() == nil && (why.code == apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED || why.code == apiv1.ErrorCode_ERROR_CODE_OVERLOADED) {
-			continue // a stream waits for its turn as it does for its height
+		if isWorthWaiting(ctx, err) {
+			continue
 		}
 		if err != nil {
 			return err
@@ -87,6 +86,12 @@ func (s *Server) StreamMegablocks(ctx context.Context, request *connect.Request[
 		w.height++
 		w.exact = true
 	}
+}
+
+// isWorthWaiting reports whether a stream tries again. It waits for its turn as it does for its height.
+func isWorthWaiting(ctx context.Context, err error) bool {
+	why, _ := errors.AsType[refusal](err)
+	return ctx.Err() == nil && (why.code == apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED || why.code == apiv1.ErrorCode_ERROR_CODE_OVERLOADED)
 }
 
 // awaitMegablock builds a megablock, in a turn that lasts until it is encoded.

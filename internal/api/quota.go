@@ -29,6 +29,7 @@ type pools struct {
 	// Each call has a place in one of these.
 	submissions, receiptWaits       *fair.Pool // Submit, before and after admission
 	submitStreams, megablockStreams *fair.Pool
+	watchStreams                    *fair.Pool
 	reads                           *fair.Pool // the web page's too
 	probes                          *fair.Pool // of health
 
@@ -48,6 +49,7 @@ func newPools() pools {
 		receiptWaits:     shared(8192),
 		submitStreams:    fair.NewPool(1024, 8),
 		megablockStreams: fair.NewPool(512, 16),
+		watchStreams:     fair.NewPool(1024, 128),
 		reads:            shared(4096),
 		probes:           shared(256),
 		requestBytes:     shared(64 << 20),

@@ -2556,6 +2556,150 @@ func (x *HistoryEntry) GetTimeUnixMs() int64 {
 	return 0
 }
 
+type WatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 to 10,000 addresses, of 32 bytes each, one after another.
+	Accounts []byte `protobuf:"bytes,1,opt,name=accounts,proto3" json:"accounts,omitempty"`
+	// At least 1.
+	FromHeight uint64 `protobuf:"varint,2,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
+	// Asks for each height's digest in place of its entries and its certificate.
+	Digests       bool `protobuf:"varint,3,opt,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_megablock_api_v1_api_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_api_v1_api_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *WatchRequest) GetAccounts() []byte {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetFromHeight() uint64 {
+	if x != nil {
+		return x.FromHeight
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetDigests() bool {
+	if x != nil {
+		return x.Digests
+	}
+	return false
+}
+
+// A WatchResponse also says that there was nothing at the heights which it passes over.
+type WatchResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// What the accounts' histories have at the height, in their order, each once and with its proof.
+	Entries []*HistoryEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Whether the next response has more entries of this height.
+	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// The height's, in its first response.
+	Certificate []byte `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// With digests: the SHA-256 of the entries' IDs, one after another. It is empty if there are none.
+	Digest        []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchResponse) Reset() {
+	*x = WatchResponse{}
+	mi := &file_megablock_api_v1_api_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchResponse) ProtoMessage() {}
+
+func (x *WatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_api_v1_api_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
+func (*WatchResponse) Descriptor() ([]byte, []int) {
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *WatchResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *WatchResponse) GetEntries() []*HistoryEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *WatchResponse) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 type GetPassRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The follower's public node key, in hex.
@@ -2568,7 +2712,7 @@ type GetPassRequest struct {
 
 func (x *GetPassRequest) Reset() {
 	*x = GetPassRequest{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[33]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2724,7 @@ func (x *GetPassRequest) String() string {
 func (*GetPassRequest) ProtoMessage() {}
 
 func (x *GetPassRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[33]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2737,7 @@ func (x *GetPassRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPassRequest.ProtoReflect.Descriptor instead.
 func (*GetPassRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetPassRequest) GetNodeKey() string {
@@ -2620,7 +2764,7 @@ type GetPassResponse struct {
 
 func (x *GetPassResponse) Reset() {
 	*x = GetPassResponse{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[34]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2776,7 @@ func (x *GetPassResponse) String() string {
 func (*GetPassResponse) ProtoMessage() {}
 
 func (x *GetPassResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[34]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2789,7 @@ func (x *GetPassResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPassResponse.ProtoReflect.Descriptor instead.
 func (*GetPassResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetPassResponse) GetPass() []byte {
@@ -2860,12 +3004,23 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\vtransaction\x18\x02 \x01(\fR\vtransaction\x123\n" +
 	"\areceipt\x18\x03 \x01(\v2\x19.megablock.api.v1.ReceiptR\areceipt\x12 \n" +
 	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
-	"timeUnixMs\"E\n" +
+	"timeUnixMs\"e\n" +
+	"\fWatchRequest\x12\x1a\n" +
+	"\baccounts\x18\x01 \x01(\fR\baccounts\x12\x1f\n" +
+	"\vfrom_height\x18\x02 \x01(\x04R\n" +
+	"fromHeight\x12\x18\n" +
+	"\adigests\x18\x03 \x01(\bR\adigests\"\xaf\x01\n" +
+	"\rWatchResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x128\n" +
+	"\aentries\x18\x02 \x03(\v2\x1e.megablock.api.v1.HistoryEntryR\aentries\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12 \n" +
+	"\vcertificate\x18\x04 \x01(\fR\vcertificate\x12\x16\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\"E\n" +
 	"\x0eGetPassRequest\x12\x19\n" +
 	"\bnode_key\x18\x01 \x01(\tR\anodeKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"%\n" +
 	"\x0fGetPassResponse\x12\x12\n" +
-	"\x04pass\x18\x01 \x01(\fR\x04pass2\xc9\v\n" +
+	"\x04pass\x18\x01 \x01(\fR\x04pass2\x95\f\n" +
 	"\vNodeService\x12P\n" +
 	"\x06Submit\x12\x1f.megablock.api.v1.SubmitRequest\x1a .megablock.api.v1.SubmitResponse\"\x03\x90\x02\x02\x12a\n" +
 	"\fSubmitStream\x12%.megablock.api.v1.SubmitStreamRequest\x1a&.megablock.api.v1.SubmitStreamResponse(\x010\x01\x12_\n" +
@@ -2877,7 +3032,8 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\fGetMegablock\x12%.megablock.api.v1.GetMegablockRequest\x1a&.megablock.api.v1.GetMegablockResponse\"\x03\x90\x02\x01\x12k\n" +
 	"\x10StreamMegablocks\x12).megablock.api.v1.StreamMegablocksRequest\x1a*.megablock.api.v1.StreamMegablocksResponse0\x01\x12\\\n" +
 	"\n" +
-	"GetHistory\x12#.megablock.api.v1.GetHistoryRequest\x1a$.megablock.api.v1.GetHistoryResponse\"\x03\x90\x02\x01\x12V\n" +
+	"GetHistory\x12#.megablock.api.v1.GetHistoryRequest\x1a$.megablock.api.v1.GetHistoryResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\x05Watch\x12\x1e.megablock.api.v1.WatchRequest\x1a\x1f.megablock.api.v1.WatchResponse0\x01\x12V\n" +
 	"\bGetLinks\x12!.megablock.api.v1.GetLinksRequest\x1a\".megablock.api.v1.GetLinksResponse\"\x03\x90\x02\x01\x12h\n" +
 	"\x0eGetHeightProof\x12'.megablock.api.v1.GetHeightProofRequest\x1a(.megablock.api.v1.GetHeightProofResponse\"\x03\x90\x02\x01\x12\\\n" +
 	"\n" +
@@ -2899,7 +3055,7 @@ func file_megablock_api_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_megablock_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_megablock_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_megablock_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_megablock_api_v1_api_proto_goTypes = []any{
 	(Outcome_Status)(0),              // 0: megablock.api.v1.Outcome.Status
 	(Fate_State)(0),                  // 1: megablock.api.v1.Fate.State
@@ -2936,22 +3092,24 @@ var file_megablock_api_v1_api_proto_goTypes = []any{
 	(*GetHistoryRequest)(nil),        // 32: megablock.api.v1.GetHistoryRequest
 	(*GetHistoryResponse)(nil),       // 33: megablock.api.v1.GetHistoryResponse
 	(*HistoryEntry)(nil),             // 34: megablock.api.v1.HistoryEntry
-	(*GetPassRequest)(nil),           // 35: megablock.api.v1.GetPassRequest
-	(*GetPassResponse)(nil),          // 36: megablock.api.v1.GetPassResponse
-	(*Error)(nil),                    // 37: megablock.api.v1.Error
-	(*Field)(nil),                    // 38: megablock.api.v1.Field
-	(*GetSchemaRequest)(nil),         // 39: megablock.api.v1.GetSchemaRequest
-	(*GetLinksRequest)(nil),          // 40: megablock.api.v1.GetLinksRequest
-	(*GetHeightProofRequest)(nil),    // 41: megablock.api.v1.GetHeightProofRequest
-	(*GetAccountRequest)(nil),        // 42: megablock.api.v1.GetAccountRequest
-	(*GetVotesRequest)(nil),          // 43: megablock.api.v1.GetVotesRequest
-	(*GetStatusRequest)(nil),         // 44: megablock.api.v1.GetStatusRequest
-	(*GetSchemaResponse)(nil),        // 45: megablock.api.v1.GetSchemaResponse
-	(*GetLinksResponse)(nil),         // 46: megablock.api.v1.GetLinksResponse
-	(*GetHeightProofResponse)(nil),   // 47: megablock.api.v1.GetHeightProofResponse
-	(*GetAccountResponse)(nil),       // 48: megablock.api.v1.GetAccountResponse
-	(*GetVotesResponse)(nil),         // 49: megablock.api.v1.GetVotesResponse
-	(*GetStatusResponse)(nil),        // 50: megablock.api.v1.GetStatusResponse
+	(*WatchRequest)(nil),             // 35: megablock.api.v1.WatchRequest
+	(*WatchResponse)(nil),            // 36: megablock.api.v1.WatchResponse
+	(*GetPassRequest)(nil),           // 37: megablock.api.v1.GetPassRequest
+	(*GetPassResponse)(nil),          // 38: megablock.api.v1.GetPassResponse
+	(*Error)(nil),                    // 39: megablock.api.v1.Error
+	(*Field)(nil),                    // 40: megablock.api.v1.Field
+	(*GetSchemaRequest)(nil),         // 41: megablock.api.v1.GetSchemaRequest
+	(*GetLinksRequest)(nil),          // 42: megablock.api.v1.GetLinksRequest
+	(*GetHeightProofRequest)(nil),    // 43: megablock.api.v1.GetHeightProofRequest
+	(*GetAccountRequest)(nil),        // 44: megablock.api.v1.GetAccountRequest
+	(*GetVotesRequest)(nil),          // 45: megablock.api.v1.GetVotesRequest
+	(*GetStatusRequest)(nil),         // 46: megablock.api.v1.GetStatusRequest
+	(*GetSchemaResponse)(nil),        // 47: megablock.api.v1.GetSchemaResponse
+	(*GetLinksResponse)(nil),         // 48: megablock.api.v1.GetLinksResponse
+	(*GetHeightProofResponse)(nil),   // 49: megablock.api.v1.GetHeightProofResponse
+	(*GetAccountResponse)(nil),       // 50: megablock.api.v1.GetAccountResponse
+	(*GetVotesResponse)(nil),         // 51: megablock.api.v1.GetVotesResponse
+	(*GetStatusResponse)(nil),        // 52: megablock.api.v1.GetStatusResponse
 }
 var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	0,  // 0: megablock.api.v1.Outcome.status:type_name -> megablock.api.v1.Outcome.Status
@@ -2963,7 +3121,7 @@ var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	5,  // 6: megablock.api.v1.SubmitResponse.certificate:type_name -> megablock.api.v1.Certificate
 	11, // 7: megablock.api.v1.SubmitStreamResponse.refusals:type_name -> megablock.api.v1.Refusal
 	12, // 8: megablock.api.v1.SubmitStreamResponse.settlements:type_name -> megablock.api.v1.Settlement
-	37, // 9: megablock.api.v1.Refusal.error:type_name -> megablock.api.v1.Error
+	39, // 9: megablock.api.v1.Refusal.error:type_name -> megablock.api.v1.Error
 	6,  // 10: megablock.api.v1.GetReceiptsRequest.proof:type_name -> megablock.api.v1.Proof
 	3,  // 11: megablock.api.v1.GetReceiptsResponse.fates:type_name -> megablock.api.v1.Fate
 	5,  // 12: megablock.api.v1.GetReceiptsResponse.certificates:type_name -> megablock.api.v1.Certificate
@@ -2973,7 +3131,7 @@ var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	6,  // 16: megablock.api.v1.QueryRequest.proof:type_name -> megablock.api.v1.Proof
 	21, // 17: megablock.api.v1.QueryResponse.reads:type_name -> megablock.api.v1.Read
 	5,  // 18: megablock.api.v1.QueryResponse.certificate:type_name -> megablock.api.v1.Certificate
-	38, // 19: megablock.api.v1.QueryResponse.fields:type_name -> megablock.api.v1.Field
+	40, // 19: megablock.api.v1.QueryResponse.fields:type_name -> megablock.api.v1.Field
 	6,  // 20: megablock.api.v1.GetRootsRequest.proof:type_name -> megablock.api.v1.Proof
 	24, // 21: megablock.api.v1.GetRootsResponse.parts:type_name -> megablock.api.v1.PartRoots
 	5,  // 22: megablock.api.v1.GetRootsResponse.certificate:type_name -> megablock.api.v1.Certificate
@@ -2985,43 +3143,46 @@ var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	34, // 28: megablock.api.v1.GetHistoryResponse.entries:type_name -> megablock.api.v1.HistoryEntry
 	5,  // 29: megablock.api.v1.GetHistoryResponse.certificates:type_name -> megablock.api.v1.Certificate
 	4,  // 30: megablock.api.v1.HistoryEntry.receipt:type_name -> megablock.api.v1.Receipt
-	7,  // 31: megablock.api.v1.NodeService.Submit:input_type -> megablock.api.v1.SubmitRequest
-	9,  // 32: megablock.api.v1.NodeService.SubmitStream:input_type -> megablock.api.v1.SubmitStreamRequest
-	13, // 33: megablock.api.v1.NodeService.GetReceipts:input_type -> megablock.api.v1.GetReceiptsRequest
-	15, // 34: megablock.api.v1.NodeService.DryRun:input_type -> megablock.api.v1.DryRunRequest
-	19, // 35: megablock.api.v1.NodeService.Query:input_type -> megablock.api.v1.QueryRequest
-	39, // 36: megablock.api.v1.NodeService.GetSchema:input_type -> megablock.api.v1.GetSchemaRequest
-	22, // 37: megablock.api.v1.NodeService.GetRoots:input_type -> megablock.api.v1.GetRootsRequest
-	25, // 38: megablock.api.v1.NodeService.GetMegablock:input_type -> megablock.api.v1.GetMegablockRequest
-	27, // 39: megablock.api.v1.NodeService.StreamMegablocks:input_type -> megablock.api.v1.StreamMegablocksRequest
-	32, // 40: megablock.api.v1.NodeService.GetHistory:input_type -> megablock.api.v1.GetHistoryRequest
-	40, // 41: megablock.api.v1.NodeService.GetLinks:input_type -> megablock.api.v1.GetLinksRequest
-	41, // 42: megablock.api.v1.NodeService.GetHeightProof:input_type -> megablock.api.v1.GetHeightProofRequest
-	42, // 43: megablock.api.v1.NodeService.GetAccount:input_type -> megablock.api.v1.GetAccountRequest
-	43, // 44: megablock.api.v1.NodeService.GetVotes:input_type -> megablock.api.v1.GetVotesRequest
-	35, // 45: megablock.api.v1.NodeService.GetPass:input_type -> megablock.api.v1.GetPassRequest
-	44, // 46: megablock.api.v1.NodeService.GetStatus:input_type -> megablock.api.v1.GetStatusRequest
-	8,  // 47: megablock.api.v1.NodeService.Submit:output_type -> megablock.api.v1.SubmitResponse
-	10, // 48: megablock.api.v1.NodeService.SubmitStream:output_type -> megablock.api.v1.SubmitStreamResponse
-	14, // 49: megablock.api.v1.NodeService.GetReceipts:output_type -> megablock.api.v1.GetReceiptsResponse
-	16, // 50: megablock.api.v1.NodeService.DryRun:output_type -> megablock.api.v1.DryRunResponse
-	20, // 51: megablock.api.v1.NodeService.Query:output_type -> megablock.api.v1.QueryResponse
-	45, // 52: megablock.api.v1.NodeService.GetSchema:output_type -> megablock.api.v1.GetSchemaResponse
-	23, // 53: megablock.api.v1.NodeService.GetRoots:output_type -> megablock.api.v1.GetRootsResponse
-	26, // 54: megablock.api.v1.NodeService.GetMegablock:output_type -> megablock.api.v1.GetMegablockResponse
-	28, // 55: megablock.api.v1.NodeService.StreamMegablocks:output_type -> megablock.api.v1.StreamMegablocksResponse
-	33, // 56: megablock.api.v1.NodeService.GetHistory:output_type -> megablock.api.v1.GetHistoryResponse
-	46, // 57: megablock.api.v1.NodeService.GetLinks:output_type -> megablock.api.v1.GetLinksResponse
-	47, // 58: megablock.api.v1.NodeService.GetHeightProof:output_type -> megablock.api.v1.GetHeightProofResponse
-	48, // 59: megablock.api.v1.NodeService.GetAccount:output_type -> megablock.api.v1.GetAccountResponse
-	49, // 60: megablock.api.v1.NodeService.GetVotes:output_type -> megablock.api.v1.GetVotesResponse
-	36, // 61: megablock.api.v1.NodeService.GetPass:output_type -> megablock.api.v1.GetPassResponse
-	50, // 62: megablock.api.v1.NodeService.GetStatus:output_type -> megablock.api.v1.GetStatusResponse
-	47, // [47:63] is the sub-list for method output_type
-	31, // [31:47] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	34, // 31: megablock.api.v1.WatchResponse.entries:type_name -> megablock.api.v1.HistoryEntry
+	7,  // 32: megablock.api.v1.NodeService.Submit:input_type -> megablock.api.v1.SubmitRequest
+	9,  // 33: megablock.api.v1.NodeService.SubmitStream:input_type -> megablock.api.v1.SubmitStreamRequest
+	13, // 34: megablock.api.v1.NodeService.GetReceipts:input_type -> megablock.api.v1.GetReceiptsRequest
+	15, // 35: megablock.api.v1.NodeService.DryRun:input_type -> megablock.api.v1.DryRunRequest
+	19, // 36: megablock.api.v1.NodeService.Query:input_type -> megablock.api.v1.QueryRequest
+	41, // 37: megablock.api.v1.NodeService.GetSchema:input_type -> megablock.api.v1.GetSchemaRequest
+	22, // 38: megablock.api.v1.NodeService.GetRoots:input_type -> megablock.api.v1.GetRootsRequest
+	25, // 39: megablock.api.v1.NodeService.GetMegablock:input_type -> megablock.api.v1.GetMegablockRequest
+	27, // 40: megablock.api.v1.NodeService.StreamMegablocks:input_type -> megablock.api.v1.StreamMegablocksRequest
+	32, // 41: megablock.api.v1.NodeService.GetHistory:input_type -> megablock.api.v1.GetHistoryRequest
+	35, // 42: megablock.api.v1.NodeService.Watch:input_type -> megablock.api.v1.WatchRequest
+	42, // 43: megablock.api.v1.NodeService.GetLinks:input_type -> megablock.api.v1.GetLinksRequest
+	43, // 44: megablock.api.v1.NodeService.GetHeightProof:input_type -> megablock.api.v1.GetHeightProofRequest
+	44, // 45: megablock.api.v1.NodeService.GetAccount:input_type -> megablock.api.v1.GetAccountRequest
+	45, // 46: megablock.api.v1.NodeService.GetVotes:input_type -> megablock.api.v1.GetVotesRequest
+	37, // 47: megablock.api.v1.NodeService.GetPass:input_type -> megablock.api.v1.GetPassRequest
+	46, // 48: megablock.api.v1.NodeService.GetStatus:input_type -> megablock.api.v1.GetStatusRequest
+	8,  // 49: megablock.api.v1.NodeService.Submit:output_type -> megablock.api.v1.SubmitResponse
+	10, // 50: megablock.api.v1.NodeService.SubmitStream:output_type -> megablock.api.v1.SubmitStreamResponse
+	14, // 51: megablock.api.v1.NodeService.GetReceipts:output_type -> megablock.api.v1.GetReceiptsResponse
+	16, // 52: megablock.api.v1.NodeService.DryRun:output_type -> megablock.api.v1.DryRunResponse
+	20, // 53: megablock.api.v1.NodeService.Query:output_type -> megablock.api.v1.QueryResponse
+	47, // 54: megablock.api.v1.NodeService.GetSchema:output_type -> megablock.api.v1.GetSchemaResponse
+	23, // 55: megablock.api.v1.NodeService.GetRoots:output_type -> megablock.api.v1.GetRootsResponse
+	26, // 56: megablock.api.v1.NodeService.GetMegablock:output_type -> megablock.api.v1.GetMegablockResponse
+	28, // 57: megablock.api.v1.NodeService.StreamMegablocks:output_type -> megablock.api.v1.StreamMegablocksResponse
+	33, // 58: megablock.api.v1.NodeService.GetHistory:output_type -> megablock.api.v1.GetHistoryResponse
+	36, // 59: megablock.api.v1.NodeService.Watch:output_type -> megablock.api.v1.WatchResponse
+	48, // 60: megablock.api.v1.NodeService.GetLinks:output_type -> megablock.api.v1.GetLinksResponse
+	49, // 61: megablock.api.v1.NodeService.GetHeightProof:output_type -> megablock.api.v1.GetHeightProofResponse
+	50, // 62: megablock.api.v1.NodeService.GetAccount:output_type -> megablock.api.v1.GetAccountResponse
+	51, // 63: megablock.api.v1.NodeService.GetVotes:output_type -> megablock.api.v1.GetVotesResponse
+	38, // 64: megablock.api.v1.NodeService.GetPass:output_type -> megablock.api.v1.GetPassResponse
+	52, // 65: megablock.api.v1.NodeService.GetStatus:output_type -> megablock.api.v1.GetStatusResponse
+	49, // [49:66] is the sub-list for method output_type
+	32, // [32:49] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_megablock_api_v1_api_proto_init() }
@@ -3045,7 +3206,7 @@ func file_megablock_api_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_megablock_api_v1_api_proto_rawDesc), len(file_megablock_api_v1_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -61,6 +61,8 @@ const (
 	NodeServiceStreamMegablocksProcedure = "/megablock.api.v1.NodeService/StreamMegablocks"
 	// NodeServiceGetHistoryProcedure is the fully-qualified name of the NodeService's GetHistory RPC.
 	NodeServiceGetHistoryProcedure = "/megablock.api.v1.NodeService/GetHistory"
+	// NodeServiceWatchProcedure is the fully-qualified name of the NodeService's Watch RPC.
+	NodeServiceWatchProcedure = "/megablock.api.v1.NodeService/Watch"
 	// NodeServiceGetLinksProcedure is the fully-qualified name of the NodeService's GetLinks RPC.
 	NodeServiceGetLinksProcedure = "/megablock.api.v1.NodeService/GetLinks"
 	// NodeServiceGetHeightProofProcedure is the fully-qualified name of the NodeService's
@@ -104,6 +106,9 @@ type NodeServiceClient interface {
 	// GetHistory returns a page of the transactions that touched an account or
 	// an application. To subscribe, call it again and again with wait.
 	GetHistory(context.Context, *connect.Request[v1.GetHistoryRequest]) (*connect.Response[v1.GetHistoryResponse], error)
+	// Watch returns what touches any of many accounts, from a height on and as it is
+	// settled. To resume, ask any node for the height after the last.
+	Watch(context.Context, *connect.Request[v1.WatchRequest]) (*connect.ServerStreamForClient[v1.WatchResponse], error)
 	// GetLinks returns the links that lead from the genesis to the newest charter.
 	GetLinks(context.Context, *connect.Request[v1.GetLinksRequest]) (*connect.Response[v1.GetLinksResponse], error)
 	// GetHeightProof shows that a past height is part of the chain that today's
@@ -198,6 +203,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		watch: connect.NewClient[v1.WatchRequest, v1.WatchResponse](
+			httpClient,
+			baseURL+NodeServiceWatchProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("Watch")),
+			connect.WithClientOptions(opts...),
+		),
 		getLinks: connect.NewClient[v1.GetLinksRequest, v1.GetLinksResponse](
 			httpClient,
 			baseURL+NodeServiceGetLinksProcedure,
@@ -254,6 +265,7 @@ type nodeServiceClient struct {
 	getMegablock     *connect.Client[v1.GetMegablockRequest, v1.GetMegablockResponse]
 	streamMegablocks *connect.Client[v1.StreamMegablocksRequest, v1.StreamMegablocksResponse]
 	getHistory       *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
+	watch            *connect.Client[v1.WatchRequest, v1.WatchResponse]
 	getLinks         *connect.Client[v1.GetLinksRequest, v1.GetLinksResponse]
 	getHeightProof   *connect.Client[v1.GetHeightProofRequest, v1.GetHeightProofResponse]
 	getAccount       *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
@@ -310,6 +322,11 @@ func (c *nodeServiceClient) StreamMegablocks(ctx context.Context, req *connect.R
 // GetHistory calls megablock.api.v1.NodeService.GetHistory.
 func (c *nodeServiceClient) GetHistory(ctx context.Context, req *connect.Request[v1.GetHistoryRequest]) (*connect.Response[v1.GetHistoryResponse], error) {
 	return c.getHistory.CallUnary(ctx, req)
+}
+
+// Watch calls megablock.api.v1.NodeService.Watch.
+func (c *nodeServiceClient) Watch(ctx context.Context, req *connect.Request[v1.WatchRequest]) (*connect.ServerStreamForClient[v1.WatchResponse], error) {
+	return c.watch.CallServerStream(ctx, req)
 }
 
 // GetLinks calls megablock.api.v1.NodeService.GetLinks.
@@ -370,6 +387,9 @@ type NodeServiceHandler interface {
 	// GetHistory returns a page of the transactions that touched an account or
 	// an application. To subscribe, call it again and again with wait.
 	GetHistory(context.Context, *connect.Request[v1.GetHistoryRequest]) (*connect.Response[v1.GetHistoryResponse], error)
+	// Watch returns what touches any of many accounts, from a height on and as it is
+	// settled. To resume, ask any node for the height after the last.
+	Watch(context.Context, *connect.Request[v1.WatchRequest], *connect.ServerStream[v1.WatchResponse]) error
 	// GetLinks returns the links that lead from the genesis to the newest charter.
 	GetLinks(context.Context, *connect.Request[v1.GetLinksRequest]) (*connect.Response[v1.GetLinksResponse], error)
 	// GetHeightProof shows that a past height is part of the chain that today's
@@ -460,6 +480,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceWatchHandler := connect.NewServerStreamHandler(
+		NodeServiceWatchProcedure,
+		svc.Watch,
+		connect.WithSchema(nodeServiceMethods.ByName("Watch")),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServiceGetLinksHandler := connect.NewUnaryHandler(
 		NodeServiceGetLinksProcedure,
 		svc.GetLinks,
@@ -523,6 +549,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceStreamMegablocksHandler.ServeHTTP(w, r)
 		case NodeServiceGetHistoryProcedure:
 			nodeServiceGetHistoryHandler.ServeHTTP(w, r)
+		case NodeServiceWatchProcedure:
+			nodeServiceWatchHandler.ServeHTTP(w, r)
 		case NodeServiceGetLinksProcedure:
 			nodeServiceGetLinksHandler.ServeHTTP(w, r)
 		case NodeServiceGetHeightProofProcedure:
@@ -582,6 +610,10 @@ func (UnimplementedNodeServiceHandler) StreamMegablocks(context.Context, *connec
 
 func (UnimplementedNodeServiceHandler) GetHistory(context.Context, *connect.Request[v1.GetHistoryRequest]) (*connect.Response[v1.GetHistoryResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("megablock.api.v1.NodeService.GetHistory is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) Watch(context.Context, *connect.Request[v1.WatchRequest], *connect.ServerStream[v1.WatchResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("megablock.api.v1.NodeService.Watch is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) GetLinks(context.Context, *connect.Request[v1.GetLinksRequest]) (*connect.Response[v1.GetLinksResponse], error) {
