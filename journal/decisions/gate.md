@@ -58,7 +58,7 @@ They now run a build of the node that starts those five seconds only when the te
 
 | Failure | Cause |
 |---|---|
-| Seed 5508, at `ae5ec46c` | A follower with links of up to a second and one honest peer fetched five heights a second while the chain made ten, and never caught up. Later commits draw another history for that seed, which mends nothing. |
+| Seed 5508, at `ae5ec46c` | A follower with links of up to a second and one honest peer fetched five heights a second while the chain made ten, and never caught up. It is the known issue that many small faulty validators can keep a replay behind. Later commits draw another history for that seed, which mends nothing. |
 | Three tests at `308a2dfe`: one of the command, one of the page, and one of a stalled application | Changes of the same hour had broken them. The load played no part. |
 | `TestAnOutageOfOneApplicationCostsNoReceiptWithinTheRetention`, at a load of 230 | Probably the load, since it passed at a load of about 80. After the repair, 39 receipts took the room that 93 had taken before, so we suspect that the client sent its large transactions several times. |
 | `TestReadingASmallMegablockTakesLittleMemory`, at a load of 330 | Probably the load, since it passed at about 80. One of the three voters that it needs kept voting nil on the traitor's 33 MB. It stages its attack in real time, so it is now a quiet test. |
