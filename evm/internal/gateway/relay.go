@@ -91,7 +91,7 @@ func (g *Gateway) admit(ctx context.Context, raw []byte) (common.Hash, error) {
 		return common.Hash{}, err
 	}
 	w := &waiting{Tx: tx, Arrived: uint64(time.Now().UnixNano())}
-	if w.From, err = types.LatestSignerForChainID(tx.ChainId()).Sender(tx); err != nil {
+	if w.From, err = machine.Recover(tx); err != nil {
 		return common.Hash{}, fmt.Errorf("invalid sender: %w", err)
 	}
 	nonce, err := g.checkSender(ctx, w)
