@@ -27,6 +27,7 @@ var checks = []check{
 	{"proofs", checkProofs},
 	{"snapshots", checkSnapshots},
 	{"leaps", checkLeaps},
+	{"flat", checkFlat},
 	{"rules", checkRules},
 }
 
@@ -87,6 +88,21 @@ func checkDeterminism(t *trial) {
 		t.same(got, want[height], "a second copy")
 		versions = append(versions, got.Version)
 	}
+}
+
+func checkFlat(t *trial) {
+	a, b := t.start("a"), t.start("b")
+	t.skipUnless(a.began.Flat, "it does not take the flat form")
+	calls := slices.Concat(t.Calls, garbage)
+	want := a.execute(t.request(a.began.Version, 1, t.singles(calls...)))
+	request := t.request(b.began.Version, 1, nil)
+	request.Singles = protocol.NewSingles(len(calls))
+	for _, item := range t.singles(calls...) {
+		request.Singles.Add(item.Sender, nil, item.Legs[0].Call)
+	}
+	got := b.execute(request)
+	got.Results = got.List()
+	t.same(got, want, "the flat form")
 }
 
 func checkCommit(t *trial) {

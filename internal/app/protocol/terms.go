@@ -63,23 +63,30 @@ func (t *Terms) limit(request *ExecuteRequest) {
 		request.MaxGrowth = tenant.MaxGrowth
 	}
 	unbounded := request.Rules == 0 || tenant.FreeGrowth >= genesis.MaxMaxGrowth
-	if unbounded && !slices.ContainsFunc(request.Items, func(item Item) bool { return item.LegGrowth != nil }) {
+	bought := request.Singles != nil && request.Singles.bounded || slices.ContainsFunc(request.Items, func(item Item) bool { return item.LegGrowth != nil })
+	if unbounded && !bought {
 		return
 	}
 	if !unbounded && t.Book.At(request.Height).Format >= genesis.Format3 {
 		request.FreeGrowth = &tenant.FreeGrowth
 	}
+	bound := func(bought *uint64) *uint64 {
+		switch {
+		case unbounded && (request.Rules == 0 || len(t.Book.Genesis().Founders) == 0):
+			return nil
+		case unbounded: // What it has bought, if anything, admits it to the reserve.
+			return bought
+		case bought == nil:
+			return &tenant.FreeGrowth
+		}
+		return new(tenant.FreeGrowth + *bought)
+	}
+	if request.Singles != nil {
+		request.Singles = request.Singles.withGrowth(bound)
+	}
 	request.Items = slices.Clone(request.Items)
 	for i := range request.Items {
-		switch item := &request.Items[i]; {
-		case unbounded && (request.Rules == 0 || len(t.Book.Genesis().Founders) == 0):
-			item.LegGrowth = nil
-		case unbounded: // What it has bought, if anything, admits it to the reserve.
-		case item.LegGrowth == nil:
-			item.LegGrowth = &tenant.FreeGrowth
-		default:
-			item.LegGrowth = new(tenant.FreeGrowth + *item.LegGrowth)
-		}
+		request.Items[i].LegGrowth = bound(request.Items[i].LegGrowth)
 	}
 }
 

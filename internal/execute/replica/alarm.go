@@ -181,7 +181,7 @@ func (r *Replica) gather(s *session, height format.Height, steps []*step, commit
 func (r *Replica) publish(ctx context.Context, message string, e evidence, copies []step) {
 	height := e.Height
 	for _, st := range copies {
-		e.addStep(st.task, st.results, st.Root)
+		e.addStep(st.task, st.results.List(), st.Root)
 	}
 	e.Transaction = r.firstDifference(ctx, copies, message == dissentMessage)
 	label := strconv.FormatUint(uint64(height), 10)

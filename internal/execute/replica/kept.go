@@ -44,7 +44,7 @@ func (t *trail) rewind(items int) {
 
 // answers reports whether the trail has run just what a request asks for.
 func (t *trail) answers(request protocol.ExecuteRequest) bool {
-	if !protocol.SameSetting(request, t.first) {
+	if request.Singles != nil || !protocol.SameSetting(request, t.first) {
 		return false
 	}
 	rest := request.Items
@@ -148,7 +148,7 @@ func (s *session) computeAgain(ctx context.Context, request protocol.ExecuteRequ
 		return
 	}
 	s.releaseLater(fresh.Version)
-	if fresh.Root != reused.Root || !bytes.Equal(fingerprintsOf(fresh.Results), fingerprintsOf(reused.Results)) {
+	if fresh.Root != reused.Root || !bytes.Equal(fingerprintsOf(fresh), fingerprintsOf(reused)) {
 		s.replica.onFalseReuse(fmt.Errorf("%s has reused %v at height %d, and computes %v", s.replica.Name, reused.Results, request.Height, fresh.Results))
 	}
 }

@@ -105,7 +105,9 @@ type InfoResponse struct {
 	// asks it for nothing but an Import of a later height.
 	NeedsSnapshot bool `protobuf:"varint,20,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
 	// Asks for the context of each leg of a bundle.
-	Context       bool `protobuf:"varint,21,opt,name=context,proto3" json:"context,omitempty"`
+	Context bool `protobuf:"varint,21,opt,name=context,proto3" json:"context,omitempty"`
+	// Execute takes singles, the flat form of a segment. Otherwise they come as items.
+	Flat          bool `protobuf:"varint,22,opt,name=flat,proto3" json:"flat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +289,13 @@ func (x *InfoResponse) GetContext() bool {
 	return false
 }
 
+func (x *InfoResponse) GetFlat() bool {
+	if x != nil {
+		return x.Flat
+	}
+	return false
+}
+
 type DescribeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rules         uint64                 `protobuf:"varint,1,opt,name=rules,proto3" json:"rules,omitempty"`
@@ -406,7 +415,10 @@ type ExecuteRequest struct {
 	// Unless zero, takes the place of max_growth in the genesis.
 	MaxGrowth uint64 `protobuf:"varint,11,opt,name=max_growth,json=maxGrowth,proto3" json:"max_growth,omitempty"`
 	// If set, the part of every leg_growth that was not bought. Only charter format 3 sets it.
-	FreeGrowth    *uint64 `protobuf:"varint,12,opt,name=free_growth,json=freeGrowth,proto3,oneof" json:"free_growth,omitempty"`
+	FreeGrowth *uint64 `protobuf:"varint,12,opt,name=free_growth,json=freeGrowth,proto3,oneof" json:"free_growth,omitempty"`
+	// If InfoResponse.flat is set, a segment's singles come here in place of items, as
+	// docs/reference/application-protocol.md says. There is then no budget or trace.
+	Singles       []byte `protobuf:"bytes,13,opt,name=singles,proto3" json:"singles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +535,13 @@ func (x *ExecuteRequest) GetFreeGrowth() uint64 {
 		return *x.FreeGrowth
 	}
 	return 0
+}
+
+func (x *ExecuteRequest) GetSingles() []byte {
+	if x != nil {
+		return x.Singles
+	}
+	return nil
 }
 
 // An Item is one transaction's legs in this application. They run in order, up to
@@ -852,7 +871,11 @@ type ExecuteResponse struct {
 	// One for each item, or fewer if the budget ran out.
 	Results []*Result `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
 	// If seal was set.
-	Root          []byte `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	Root []byte `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	// In place of results, if the request had singles: the effects of each, and
+	// a remark for each that was rejected or has an output.
+	SingleEffects []byte `protobuf:"bytes,4,opt,name=single_effects,json=singleEffects,proto3" json:"single_effects,omitempty"`
+	SingleRemarks []byte `protobuf:"bytes,5,opt,name=single_remarks,json=singleRemarks,proto3" json:"single_remarks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -904,6 +927,20 @@ func (x *ExecuteResponse) GetResults() []*Result {
 func (x *ExecuteResponse) GetRoot() []byte {
 	if x != nil {
 		return x.Root
+	}
+	return nil
+}
+
+func (x *ExecuteResponse) GetSingleEffects() []byte {
+	if x != nil {
+		return x.SingleEffects
+	}
+	return nil
+}
+
+func (x *ExecuteResponse) GetSingleRemarks() []byte {
+	if x != nil {
+		return x.SingleRemarks
 	}
 	return nil
 }
@@ -2085,7 +2122,7 @@ var File_megablock_application_v1_application_proto protoreflect.FileDescriptor
 const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\n" +
 	"*megablock/application/v1/application.proto\x12\x18megablock.application.v1\"\r\n" +
-	"\vInfoRequest\"\x87\x05\n" +
+	"\vInfoRequest\"\x9b\x05\n" +
 	"\fInfoResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x18\n" +
@@ -2110,11 +2147,12 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\tmany_keys\x18\x12 \x01(\bR\bmanyKeys\x12\x14\n" +
 	"\x05leaps\x18\x13 \x01(\bR\x05leaps\x12%\n" +
 	"\x0eneeds_snapshot\x18\x14 \x01(\bR\rneedsSnapshot\x12\x18\n" +
-	"\acontext\x18\x15 \x01(\bR\acontext\"'\n" +
+	"\acontext\x18\x15 \x01(\bR\acontext\x12\x12\n" +
+	"\x04flat\x18\x16 \x01(\bR\x04flat\"'\n" +
 	"\x0fDescribeRequest\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\x04R\x05rules\"*\n" +
 	"\x10DescribeResponse\x12\x16\n" +
-	"\x06schema\x18\x01 \x01(\tR\x06schema\"\x80\x03\n" +
+	"\x06schema\x18\x01 \x01(\tR\x06schema\"\x9a\x03\n" +
 	"\x0eExecuteRequest\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06rewind\x18\x02 \x01(\rR\x06rewind\x12\x16\n" +
@@ -2130,7 +2168,8 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\n" +
 	"max_growth\x18\v \x01(\x04R\tmaxGrowth\x12$\n" +
 	"\vfree_growth\x18\f \x01(\x04H\x00R\n" +
-	"freeGrowth\x88\x01\x01B\x0e\n" +
+	"freeGrowth\x88\x01\x01\x12\x18\n" +
+	"\asingles\x18\r \x01(\fR\asinglesB\x0e\n" +
 	"\f_free_growth\"\xb0\x01\n" +
 	"\x04Item\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\fR\x06sender\x121\n" +
@@ -2154,11 +2193,13 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\n" +
 	"Obligation\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x14\n" +
-	"\x05terms\x18\x02 \x01(\fR\x05terms\"{\n" +
+	"\x05terms\x18\x02 \x01(\fR\x05terms\"\xc9\x01\n" +
 	"\x0fExecuteResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12:\n" +
 	"\aresults\x18\x02 \x03(\v2 .megablock.application.v1.ResultR\aresults\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\fR\x04root\"\xfd\x01\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\x12%\n" +
+	"\x0esingle_effects\x18\x04 \x01(\fR\rsingleEffects\x12%\n" +
+	"\x0esingle_remarks\x18\x05 \x01(\fR\rsingleRemarks\"\xfd\x01\n" +
 	"\x06Result\x127\n" +
 	"\x06purses\x18\x01 \x03(\v2\x1f.megablock.application.v1.PurseR\x06purses\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +

@@ -1,0 +1,33 @@
+package appkit
+
+import "tidewater.example/megablock/internal/app/protocol"
+
+// runSingles is [execution.run] for the flat form. Only a few items exist at a time, so they stay in the cache.
+func (e *execution) runSingles(singles *protocol.Singles) {
+	var buffer protocol.ItemBuffer
+	for c, chunk := range singles.Chunks(forecastItems) {
+		items := buffer.Of(&chunk)
+		for i := range items {
+			if i == 0 && c > 0 || i == 1 && c == 0 { // The very first item has taught the forecast something.
+				e.draft.Expect(e.forecast.keys(items[i:]))
+			}
+			if !e.runSingle(c*forecastItems+i, &items[i]) {
+				return
+			}
+		}
+	}
+}
+
+// runSingle runs one of the flat form, and stores its result. It reports false if the draft has ended.
+func (e *execution) runSingle(index int, item *protocol.Item) bool {
+	e.result = protocol.Result{}
+	if _, rejection := e.runLeg(item, item.Legs[0]); rejection != nil {
+		e.singles.Reject(index, rejection.Code, rejection.Reason)
+		return e.draft.EndItem(false)
+	}
+	e.singles.SetEffects(index, e.result.Effects)
+	e.singles.SetOutput(index, e.runner.output())
+	goesOn := e.draft.EndItem(true)
+	e.draft.Squash()
+	return goesOn
+}
