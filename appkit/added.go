@@ -41,11 +41,13 @@ func (l layout[T]) under(rules uint64) layout[T] {
 }
 
 // written returns the fields of a record that its encoding has.
-func (l layout[T]) written(record *T) layout[T] {
-	for len(l) > 0 && l[len(l)-1].since > 0 && *(*uint64)(unsafe.Add(unsafe.Pointer(record), l[len(l)-1].offset)) == 0 {
-		l = l[:len(l)-1]
+func (l layout[T]) written(record *T) layout[T] { return writtenOf(l, unsafe.Pointer(record)) }
+
+func writtenOf(fields []field, record unsafe.Pointer) []field {
+	for n := len(fields); n > 0 && fields[n-1].since > 0 && *(*uint64)(unsafe.Add(record, fields[n-1].offset)) == 0; n-- {
+		fields = fields[:n-1]
 	}
-	return l
+	return fields
 }
 
 // dropAddedAfter takes out of a schema the fields of later rules, so that it keeps the hash that the charter has for it.

@@ -95,6 +95,7 @@ type Host struct {
 	trials    trials
 	census    *censusTaker           // or nil
 	table     atomic.Pointer[[]byte] // that the last execution has taught its [forecast]
+	posts     atomic.Bool            // a single has called [Posting.Post], so segments are worth rehearsing
 	// inSpareTime runs what is done for other copies. [Serve] gives that a low priority.
 	inSpareTime func(work func())
 	// Anyone may send a query that hangs, so those must not crowd out executions.

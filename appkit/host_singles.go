@@ -23,11 +23,18 @@ func (e *execution) runSingle(index int, item *protocol.Item) bool {
 	e.result = protocol.Result{}
 	if _, rejection := e.runLeg(item, item.Legs[0]); rejection != nil {
 		e.singles.Reject(index, rejection.Code, rejection.Reason)
-		return e.draft.EndItem(false)
+		return e.endSingle(false)
 	}
 	e.singles.SetEffects(index, e.result.Effects)
 	e.singles.SetOutput(index, e.runner.output())
-	goesOn := e.draft.EndItem(true)
+	return e.endSingle(true)
+}
+
+func (e *execution) endSingle(keep bool) (goesOn bool) {
+	if e.posted = e.posted || e.runner.leg.posted; e.book != nil {
+		e.book.settle(keep)
+	}
+	goesOn = e.draft.EndItem(keep)
 	e.draft.Squash()
 	return goesOn
 }

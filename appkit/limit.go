@@ -112,7 +112,7 @@ func widthOf(key, value []byte) (width int) {
 
 // checkSize judges a leg that has run.
 func (e *execution) checkSize(item *protocol.Item, leg protocol.Leg, before trie.Size) *Rejection {
-	after := e.draft.Size()
+	after := e.size()
 	rejection := e.runner.limit.check(before, after)
 	if e.founders != nil && sizeLimit(after.Bytes) > e.runner.limit {
 		bought := item.LegGrowth != nil && (e.freeGrowth == nil || *item.LegGrowth > *e.freeGrowth && checkGrowth(before, after, 0, *item.LegGrowth-*e.freeGrowth) == nil)

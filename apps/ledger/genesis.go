@@ -86,7 +86,7 @@ func open(g *appkit.Genesis, a Asset) error {
 	issuers.Set(g, asset.Name(a.Name), a.Issuer)
 	u := unitOf(a.Name)
 	for _, b := range a.Balances {
-		_ = u.enter(g, Posting{Account: b.Account, Amount: b.Amount}, false) // only a debit can fail
+		u.open(g, b)
 	}
 	u.setSupply(g, total)
 	return nil

@@ -9,11 +9,14 @@ const RecordOverhead = 128
 type Size struct{ Records, Bytes int64 }
 
 // SizeOf returns the size of a record, which is zero if its value is empty.
-func SizeOf(key, value []byte) Size {
-	if len(value) == 0 {
+func SizeOf(key, value []byte) Size { return SizeOfLengths(len(key), len(value)) }
+
+// SizeOfLengths is [SizeOf] for a key and a value of so many bytes.
+func SizeOfLengths(key, value int) Size {
+	if value == 0 {
 		return Size{}
 	}
-	return Size{1, int64(RecordOverhead + len(key) + len(value))}
+	return Size{1, int64(RecordOverhead + key + value)}
 }
 
 // Plus returns the sum of two sizes.
