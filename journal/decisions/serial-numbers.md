@@ -22,6 +22,8 @@ The height of the creation would have needed no counter, but an invoice can be i
 **The queue.** IDs now lie sixteen to a page, and a page is written once for each leg. An earlier draft had `tidy` take two IDs as before. In a full state that can add a page without deleting one, and is then rejected, so it now takes the rest of the first page.
 Keeping each object's time in its entry would spare a third of the reads, but an entry would then outlast an invoice that was settled early.
 
+**The gain,** by itself: the applications take 8.8 µs a transaction where they took 9.9, as medians of [three runs](flat-calls.md#what-each-step-gains). Those runs are short, and the old tree of fingerprints got dearer as it grew.
+
 **What stays.** A deal or a lot that has been paid into is kept, as before: it is the record of how it ended, and it cost money to make.
 
 **Old states.** Creations drain the old queue into the new one. `tidy` deletes the pages of fingerprints, so a state that they have filled gets all its room back.

@@ -21,6 +21,8 @@ func vary(t *testing.T, path string, v reflect.Value, check func(path string)) {
 	switch kind := v.Kind(); {
 	case v.Type() == reflect.TypeFor[Place]():
 		try(reflect.ValueOf(Place{Tx: new(format.Tx)}))
+	case v.Type() == reflect.TypeFor[*Singles]():
+		try(reflect.ValueOf(threeSingles().Singles))
 	case kind == reflect.Struct:
 		for i := range v.NumField() {
 			vary(t, path+"."+v.Type().Field(i).Name, v.Field(i), check)
