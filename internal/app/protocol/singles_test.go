@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -116,4 +118,24 @@ func FuzzFlat(f *testing.F) {
 			t.Errorf("%d results for %d singles", yielded, singles.Len())
 		}
 	})
+}
+
+// itemsOnly is an application that has never heard of the flat form.
+type itemsOnly struct{ echo }
+
+func (a itemsOnly) Info(ctx context.Context) (Info, error) {
+	info, err := a.echo.Info(ctx)
+	info.Flat = false
+	return info, err
+}
+
+func TestTheFlatFormIsNotSentToAProgramThatWouldSkipIt(t *testing.T) {
+	client := connect(t, itemsOnly{echo{execute: func(context.Context) ExecuteResponse {
+		t.Error("it has run an empty segment")
+		return ExecuteResponse{}
+	}}})
+	must.Get(client.Info(t.Context()))
+	if _, err := client.Execute(t.Context(), *threeSingles()); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("got %v", err)
+	}
 }

@@ -51,7 +51,7 @@ type itemRecord struct {
 
 func (e *evidence) addStep(t *Task, results []protocol.Result, root format.Hash) {
 	record := stepRecord{Height: t.height, Time: t.time, Rules: t.rules, Root: root}
-	for i, item := range t.request(0).AsItems().Items {
+	for i, item := range t.request(0, false).Items {
 		r := itemRecord{
 			ID: t.id(i), Sender: item.Sender, Single: item.Single, Undo: item.Undo, Growth: item.LegGrowth,
 			Result: describe(results[i]), Outputs: bundle.Digest(results[i : i+1]), Effects: results[i].Effects,

@@ -103,7 +103,7 @@ func (d *driver) replay(checkpoint format.Height) error {
 
 	outputs := make([]Output, len(tasks))
 	for i, t := range tasks {
-		request := t.request(r.version)
+		request := t.request(r.version, s.flat)
 		if r.version != s.head.version {
 			request.Release = []protocol.Version{r.version}
 		}

@@ -14,7 +14,7 @@ func TestWorkUnderOtherRulesIsAnotherTask(t *testing.T) {
 		return SubBlockTasks(&format.Manifest{}, []order.Work{work})[0]
 	}
 	for i, task := range under(1) {
-		if task.input(format.Hash{}) == under(0)[i].input(format.Hash{}) || task.request(1).Rules != 1 {
+		if task.input(format.Hash{}) == under(0)[i].input(format.Hash{}) || task.request(1, false).Rules != 1 {
 			t.Errorf("task %d takes no account of its rules", i)
 		}
 	}

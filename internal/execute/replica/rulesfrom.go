@@ -77,7 +77,7 @@ func (d *driver) runAnew(s *session, height format.Height) bool {
 	}
 	d.ranAnew = true
 	d.log.Warn("a later program may have run this height, so it is run again", "height", height)
-	request := tasks[0].request(s.head.version).AsItems()
+	request := tasks[0].request(s.head.version, false) // The flat form has no traces.
 	request.Trace = true
 	if _, err = d.process.Execute(s.ctx, request); err != nil {
 		d.log.Warn("the height cannot be run again", "error", err)

@@ -35,7 +35,7 @@ func (d *driver) tryBacklog(ctx context.Context, info protocol.Info) (refusal pr
 			}
 			continue
 		}
-		response, err := d.process.Execute(ctx, t.request(version))
+		response, err := d.process.Execute(ctx, t.request(version, info.Flat))
 		if errors.Is(err, protocol.ErrEarlierRules) {
 			return protocol.Refusal{Ordered: t.height}, nil
 		} else if err != nil {
