@@ -17,8 +17,8 @@ const (
 	BaseGas    = 250_000 // what every leg may use
 	GasPerByte = 256     // and for each signed byte of its call
 	MaxGas     = 1 << 24 // which is also Ethereum's limit for one transaction
-	// MaxBundleGas bounds what a bundle's legs may buy in one instance. At the slowest rate
-	// that is known, that takes less than the 50 ms which a proposer gives one call.
+	// MaxBundleGas bounds what a bundle's legs may buy in one instance. At the slowest rates
+	// that are known, that takes about the 50 ms which a proposer gives one call.
 	MaxBundleGas = 2_000_000
 )
 

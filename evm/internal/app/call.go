@@ -53,7 +53,7 @@ func call(leg *appkit.Leg) error {
 	}
 
 	offerPurse(j, leg, target, context.Sources())
-	result, err := head.Apply(j, m, actorOf(leg), budget.gas/machine.RecoveryGas)
+	result, err := head.Apply(j, m, actorOf(leg), budget.gas)
 	if err := budget.judge(m, result, err, request.Signer != nil); err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func (b budget) askFor(least, rather uint64) error {
 func (b budget) judge(m *core.Message, result machine.Result, err error, fixed bool) error {
 	starved := errors.Is(err, core.ErrIntrinsicGas) || errors.Is(err, core.ErrFloorDataGas)
 	switch {
-	case result.Recoveries > b.gas/machine.RecoveryGas:
+	case result.Precompiles > b.gas:
 		return b.askFor(b.gas+1, 2*b.gas)
 	case err != nil && !starved:
 		return appkit.Reject(machine.Invalid, "the message breaks one of Ethereum's rules")

@@ -121,9 +121,9 @@ func (e *envelope) run(raw []byte) machine.Skip {
 		return machine.Skip{Why: machine.Invalid}
 	}
 
-	j, recoveries := state.NewJournal(state.Of(e.leg)), min(available/machine.RecoveryGas, machine.MaxRecoveries)
+	j := state.NewJournal(state.Of(e.leg))
 	next := j.GetNonce(from)
-	result, err := e.head.Apply(j, m, e.coinbase, recoveries)
+	result, err := e.head.Apply(j, m, e.coinbase, available)
 	switch {
 	case errors.Is(err, core.ErrNonceTooLow):
 		return machine.Skip{Why: machine.NonceLow, Number: next}
@@ -135,12 +135,12 @@ func (e *envelope) run(raw []byte) machine.Skip {
 		return machine.Skip{Why: machine.Invalid}
 	}
 	e.spend(max(result.Weight(), machine.RecoveryGas) - machine.RecoveryGas) // The least gas of a transaction covers its recovery.
-	if result.Recoveries > recoveries && recoveries < machine.MaxRecoveries {
+	if result.Precompiles > available && available < evm.MaxGas {
 		return lacking(evm.BytesFor(4 * max(available, evm.BaseGas)))
 	}
 
 	run := machine.Run{Gas: result.UsedGas, Succeeded: !result.Failed(), From: from, Nonce: m.Nonce, Logs: machine.PackLogs(j.Logs())}
-	if result.Recoveries > recoveries || len(run.Logs) > machine.MaxLogBytes {
+	if result.Precompiles > available || len(run.Logs) > machine.MaxLogBytes {
 		j, run = e.fail(m)
 	}
 	size := eventFrame + len(machine.Runs.Encode(run))

@@ -80,9 +80,9 @@ func TestPaddingDecidesWhetherATransactionRunsAndNeverHow(t *testing.T) {
 		{"burn(uint256)", 3_000_000, 4_000_000, "ok"},
 		{"noise(uint256)", 1000, 2_000_000, "ok"},
 		{"recover(uint256)", 60, 270_000, "ok"},
-		{"recover(uint256)", machine.MaxRecoveries, 5_000_000, "ok"},
+		{"recover(uint256)", evm.MaxGas / machine.RecoveryGas, 5_000_000, "ok"},
 		// No envelope can hold these, so they fail at once.
-		{"recover(uint256)", machine.MaxRecoveries + 1, 5_000_000, "failed"},
+		{"recover(uint256)", evm.MaxGas/machine.RecoveryGas + 1, 5_000_000, "failed"},
 		{"noise(uint256)", 2000, 4_000_000, "failed"},
 	} {
 		leg := evm.Send("bankA", a.Sign(&desk, c.gas, Calldata(c.function, c.argument)))
@@ -94,6 +94,21 @@ func TestPaddingDecidesWhetherATransactionRunsAndNeverHow(t *testing.T) {
 			t.Fatalf("%s of %d has not used its nonce", c.function, c.argument)
 		}
 	}
+}
+
+func TestASlowPrecompileCostsTheUsualGasAndWeighsMore(t *testing.T) {
+	w, a := newWorld(t), NewWallet("a", 1)
+	const g1MSM, calls, gasEach = 0x0c, 10, 12_000
+	p := program.New()
+	for range calls {
+		p.StaticCall(nil, g1MSM, 0, 160, 0, 0)
+	}
+	leg := evm.Send("bankA", a.Sign(nil, 200_000, p.Bytes()))
+	if outcome, _ := w.Run("bob", leg); outcome.Code != evm.CodePadding {
+		t.Errorf("with a weight of %d and an allowance of %d it is %s", 3*calls*gasEach, evm.Allowance(len(leg.Call)), outcome)
+	}
+	w.want("", "bob", leg)
+	w.wantFates("ok")
 }
 
 func TestAnEnvelopeCannotUseMoreGasThanItsBytesBuy(t *testing.T) {

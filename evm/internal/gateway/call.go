@@ -56,11 +56,11 @@ func (v *view) run(a callArgs, gas uint64) (machine.Result, *state.Journal, erro
 	if len(a.AuthorizationList) > 0 {
 		m.SetCodeAuthorizations = a.AuthorizationList
 	}
-	result, err := v.head.Apply(j, m.SkipNonceCheck().SkipEOACheck(), common.Address{}, machine.MaxRecoveries)
+	result, err := v.head.Apply(j, m.SkipNonceCheck().SkipEOACheck(), common.Address{}, evm.MaxGas)
 	switch {
 	case err != nil:
-	case result.Recoveries > machine.MaxRecoveries:
-		err = fmt.Errorf("it calls ecrecover more than %d times", machine.MaxRecoveries)
+	case result.Precompiles > evm.MaxGas:
+		err = fmt.Errorf("its calls of ecrecover, KZG and BLS12-381 weigh over %d gas", evm.MaxGas)
 	case errors.Is(result.Err, vm.ErrExecutionReverted):
 		err = revertError(result.Revert())
 	default:

@@ -3,10 +3,7 @@
 package machine
 
 import (
-	"errors"
-	"maps"
 	"math/big"
-	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
@@ -21,15 +18,8 @@ import (
 	"tidewater.example/megablock/format"
 )
 
-const (
-	// RecoveryGas is what the recovery of a signer weighs against a leg's allowance. Contracts still pay 3,000
-	// for ecrecover, at which price pure Go would run only 16 million gas a second.
-	RecoveryGas = 16_000
-	// MaxRecoveries is how many calls of ecrecover fit the largest allowance.
-	MaxRecoveries = 1024
-	// MaxLogBytes bounds one transaction's packed logs, so that the padding for them fits a Megablock transaction.
-	MaxLogBytes = 120 << 10
-)
+// MaxLogBytes bounds one transaction's packed logs, so that the padding for them fits a Megablock transaction.
+const MaxLogBytes = 120 << 10
 
 // A Head is an instance's newest block. There is a block for each height at which the instance has run something.
 type Head struct {
@@ -77,29 +67,29 @@ func FreeMessage(from common.Address, to *common.Address, gas uint64, data []byt
 // A Result is what a valid message did.
 type Result struct {
 	*core.ExecutionResult
-	// Recoveries counts its calls of ecrecover. If they are more than were allowed, the rest of the result means nothing.
-	Recoveries uint64
+	// Precompiles is the weight of its calls of slow precompiles. If that is over the allowance, the rest of the result means nothing.
+	Precompiles uint64
 }
 
 // Weight returns what the message takes of a leg's allowance.
-func (r Result) Weight() uint64 { return max(r.MaxUsedGas, r.Recoveries*RecoveryGas) }
+func (r Result) Weight() uint64 { return max(r.MaxUsedGas, r.Precompiles) }
 
 // Apply runs a message in the head's block. An error means that the message is invalid, and the journal must then be
 // dropped. Its text is the library's, so it must never become part of a result.
-func (h Head) Apply(j *state.Journal, m *core.Message, coinbase common.Address, recoveries uint64) (Result, error) {
+func (h Head) Apply(j *state.Journal, m *core.Message, coinbase common.Address, allowance uint64) (Result, error) {
 	machine := vm.NewEVM(vm.BlockContext{
 		CanTransfer: core.CanTransfer, Transfer: core.Transfer, GetHash: func(n uint64) common.Hash { return BlockHash(h.Chain, n) },
 		Coinbase: coinbase, GasLimit: evm.MaxGas, BlockNumber: new(big.Int).SetUint64(h.Number), Time: h.Time,
 		Random: new(common.Hash), Difficulty: common.Big0, BaseFee: common.Big0, BlobBaseFee: common.Big1,
 	}, j, Rules(h.Chain), vm.Config{})
 	defer machine.Release()
-	counter := counters.Get().(*recoveryCounter)
-	defer counters.Put(counter)
-	counter.made, counter.allowed = 0, recoveries
-	machine.SetPrecompiles(counter.precompiles)
+	s := scales.Get().(*scale)
+	defer scales.Put(s)
+	s.sum, s.allowed = 0, allowance
+	machine.SetPrecompiles(s.precompiles)
 	machine.SetJumpDestCache(jumps)
 	result, err := core.ApplyMessage(machine, m, nil)
-	return Result{result, counter.made}, err
+	return Result{result, s.sum}, err
 }
 
 // Rules returns the rules of a chain, which has had Osaka's from its first block.
@@ -116,26 +106,4 @@ var (
 	always = new(uint64)
 	// jumps is keyed by the hash of the code, so it may outlive a leg.
 	jumps = core.NewJumpDestCache()
-
-	errRecoveries = errors.New("too many calls of ecrecover")
-	counters      = sync.Pool{New: func() any {
-		ecrecover := common.Address{19: 1}
-		c := &recoveryCounter{PrecompiledContract: vm.PrecompiledContractsOsaka[ecrecover], precompiles: maps.Clone(vm.PrecompiledContractsOsaka)}
-		c.precompiles[ecrecover] = c
-		return c
-	}}
 )
-
-// A recoveryCounter is ecrecover for one message at a time.
-type recoveryCounter struct {
-	vm.PrecompiledContract
-	precompiles   vm.PrecompiledContracts // with itself
-	made, allowed uint64
-}
-
-func (c *recoveryCounter) Run(input []byte) ([]byte, error) {
-	if c.made++; c.made > c.allowed {
-		return nil, errRecoveries
-	}
-	return c.PrecompiledContract.Run(input)
-}

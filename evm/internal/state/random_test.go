@@ -130,7 +130,7 @@ func TestRandomProgramsRunAsOnGoEthereumsState(t *testing.T) {
 			w, db := newWorld(leg, first), theirs.StateDB
 			for step := range 6 {
 				m, j, hash := a.message(db.GetNonce), state.NewJournal(w), common.Hash{byte(step)}
-				got, err := head.Apply(j, m, coinbase, machine.MaxRecoveries)
+				got, err := head.Apply(j, m, coinbase, evm.MaxGas)
 
 				db.SetTxContext(hash, step, 0)
 				before := db.Snapshot()
