@@ -1,0 +1,37 @@
+# What a validator costs before its first transaction
+
+**Problem.** Among 100, a validator of ee4f8228 used about 1.5 cores that did not grow with the rate. A machine that loses most of its time to other tenants has little more, so it falls behind.
+The goal was to halve that. **It has not been halved.** This entry says where it goes and what its floor is, so that the next attempt begins in the right place.
+
+The measured column is from a profile of three of 100 validators at 30,000 transactions a second, with seven heights a second. The floors are computed.
+
+| Cores | Measured | Floor | How the floor is counted |
+|---|---|---|---|
+| A height's own work, two fifths of it in the twelve applications | 0.22 | 0.02 | 36 calls on local sockets and four syncs: about 3 ms, where it takes 33 |
+| Go's scheduler, in the node | 0.13 | 0.015 | 5,000 wake-ups of 3 µs |
+| The mesh's sockets and TLS | 0.12 | 0.045 | 2,500 messages each way, at what bare TCP takes |
+| Clients' probes and reads | 0.08 | 0.01 | 100 calls a second of 100 µs |
+| CometBFT's state machine | 0.07 | 0 | |
+| The signatures of votes | 0.06 | 0.01 | 1,400 a second, checked in groups |
+| A write to the batch log for each group of batches | 0.06 | 0.005 | One write for each sync |
+| **The product** | **0.74** | **0.1** | |
+| The tunnels between the test's machines | 0.3 to 0.5 | | They are no part of the product. |
+| Not in the node's profile: the kernel's side of packets, and the applications' schedulers | about 0.35 | | This row is what remains. |
+
+## The mesh is near its floor
+
+Reading the mesh took 21% of the node, which made it the first suspect. But handlers run on the reader's goroutine. Six of those 21 points parse batches and five check votes.
+`go test ./internal/mesh -run xxx -bench Message` sends a vote to 32 peers from an idle process. On a crowded machine, one message took 27 to 29 µs of CPU at both ends together, and 16 to 19 on bare TCP.
+So a perfect mesh would save about 0.025 cores, and it was left alone. Only fewer packets can gain more: see [packets](packets.md).
+
+## What has changed
+
+Clients send a third of the probes in calm ([the client's last percent](client-records.md)). That is about 20 calls a second fewer for a node, or under 0.01 cores.
+
+## What is worth trying, largest first
+
+1. **Fewer calls for each height.** Each application is woken for its segment, its legs and its commit. The commit could ride on the next segment's call unless a read waits for it. Shorter heights multiply all of this row.
+2. **Check votes in groups,** with the vector verifier, and only until there is a quorum.
+3. **Write the batch log once for each sync,** from a buffer.
+4. **One connection for both directions,** which would save about 60% of the bare acknowledgements.
+5. **Compute the coming proposers once.** `findListeners` asks the engine about each validator in turn, 20 to 40 times a second. Among 16 validators at 600 transactions a second it was 3% of a validator.
