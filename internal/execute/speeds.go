@@ -83,7 +83,10 @@ func (s *speeds) isSlow(roster genesis.Roster, very bool, now time.Time) bool {
 	return 2*quicker > roster.Sum(tells) && quicker >= roster.Credible()
 }
 
+// tellSpeed ends a period. A strain lasts until the node is no longer slow at all, since
+// it is quicker without its clients, and would otherwise keep calling them back.
 func (x *Executor) tellSpeed() {
+	defer func() { x.strained.Store(x.isSlow(!x.isStrained())) }()
 	if step, ran := x.speeds.endPeriod(); ran {
 		x.network.BroadcastSoon(speedTopic, binary.BigEndian.AppendUint64(nil, uint64(step)))
 	}
@@ -100,7 +103,7 @@ func (x *Executor) Slow() bool { return x.isSlow(false) }
 
 // isStrained reports whether this node has far less CPU than most. It then leaves to others all that a vote does not need.
 // A lag would not tell that: it comes later, and a single copy that hangs has one too.
-func (x *Executor) isStrained() bool { return x.isSlow(true) }
+func (x *Executor) isStrained() bool { return x.strained.Load() }
 
 func (x *Executor) isSlow(very bool) bool {
 	return x.speeds.isSlow(x.history.Book().Now(), very, time.Now())

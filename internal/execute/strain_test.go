@@ -56,3 +56,24 @@ func TestAStrainedNodeFetchesOnlyResultsThatItsCopyWillNotMake(t *testing.T) {
 		c.expect(n, ids, "applied")
 	})
 }
+
+func TestAStrainEndsOnlyOnceTheNodeIsAsQuickAsTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, n := withAStrainedNode(t)
+		for _, other := range c.nodes[:3] {
+			other.process("a").callTime.Store(int64(40 * time.Millisecond))
+		}
+		for _, stage := range []struct {
+			call     time.Duration
+			strained bool
+		}{{60 * time.Millisecond, true}, {40 * time.Millisecond, false}, {60 * time.Millisecond, false}} {
+			n.process("a").callTime.Store(int64(stage.call))
+			for range 15 {
+				c.decideWithoutTheLast("a")
+			}
+			if got := n.Status().Strained; got != stage.strained {
+				t.Errorf("with calls of %v, strained is %v", stage.call, got)
+			}
+		}
+	})
+}
