@@ -86,7 +86,7 @@ func (s *speeds) isSlow(roster genesis.Roster, very bool, now time.Time) bool {
 // tellSpeed ends a period. A strain lasts until the node is no longer slow at all, since
 // it is quicker without its clients, and would otherwise keep calling them back.
 func (x *Executor) tellSpeed() {
-	defer func() { x.strained.Store(x.isSlow(!x.isStrained())) }()
+	defer func() { x.strained.Store(x.isSlow(!x.Strained())) }()
 	if step, ran := x.speeds.endPeriod(); ran {
 		x.network.BroadcastSoon(speedTopic, binary.BigEndian.AppendUint64(nil, uint64(step)))
 	}
@@ -101,9 +101,9 @@ func (x *Executor) handleSpeed(from mesh.Peer, message []byte) {
 // Slow reports whether most validators run their steps much faster than this node.
 func (x *Executor) Slow() bool { return x.isSlow(false) }
 
-// isStrained reports whether this node has far less CPU than most. It then leaves to others all that a vote does not need.
+// Strained reports whether this node has far less CPU than most. It then leaves to others all that a vote does not need.
 // A lag would not tell that: it comes later, and a single copy that hangs has one too.
-func (x *Executor) isStrained() bool { return x.strained.Load() }
+func (x *Executor) Strained() bool { return x.strained.Load() }
 
 func (x *Executor) isSlow(very bool) bool {
 	return x.speeds.isSlow(x.history.Book().Now(), very, time.Now())
