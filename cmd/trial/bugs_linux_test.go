@@ -77,6 +77,8 @@ var bugs = []bug{
 		also: []record.Rule{record.RuleAtomicity}},
 	{name: "hidden-entry", workload: banked, api: hideEntries,
 		want: []finding{{record.RuleModel, "the subscriber of"}}},
+	{name: "unwatched-account", workload: paying, api: forgetAWatchedAccount,
+		want: []finding{{record.RuleModel, "the subscriber of"}}},
 	{name: "none-among-banks", workload: banked},
 	{name: "none-among-payments", workload: paying},
 	{name: "lost-credit", workload: chartered, api: loseCredit,
@@ -177,6 +179,32 @@ func actForFirstParty() func(string, *appkit.Leg, func(*appkit.Leg) error) error
 var hideEntries = editReplies(apiv1connect.NodeServiceGetHistoryProcedure, func(reply *apiv1.GetHistoryResponse) {
 	reply.Entries = slices.DeleteFunc(reply.Entries, func(e *apiv1.HistoryEntry) bool { return e.GetReceipt().GetHeight()%2 == 1 })
 })
+
+// forgetAWatchedAccount spoils the first address of each watch. It waits for the node to read that, since the door holds it back until then.
+func forgetAWatchedAccount(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == apiv1connect.NodeServiceWatchProcedure {
+			const withinTheFirstAddress = 16
+			r.Body = &spoiler{r.Body, withinTheFirstAddress}
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// A spoiler changes the byte that lies so far ahead.
+type spoiler struct {
+	io.ReadCloser
+	ahead int
+}
+
+func (s *spoiler) Read(b []byte) (int, error) {
+	n, err := s.ReadCloser.Read(b)
+	if 0 <= s.ahead && s.ahead < n {
+		b[s.ahead]++
+	}
+	s.ahead -= n
+	return n, err
+}
 
 var loseCredit = editReplies(apiv1connect.NodeServiceGetAccountProcedure, func(reply *apiv1.GetAccountResponse) {
 	reply.Credit &^= 1 // No row starts with an odd amount.

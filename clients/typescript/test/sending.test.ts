@@ -3,11 +3,14 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer, type ServerResponse } from "node:http";
+import * as http2 from "node:http2";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setImmediate as idle } from "node:timers/promises";
 import { actingFor, Address, Client, Key, leg, parseGenesis, Policy, Proposal, Unanswered } from "../src/index.js";
 import { Chain } from "../src/net/chain.js";
+import { readPage } from "../src/net/histories.js";
+import { Node } from "../src/net/node.js";
 import { Router } from "../src/net/router.js";
 import { type Holding, ReferenceTurns } from "../src/queues.js";
 import { draft } from "../src/signing.js";
@@ -98,4 +101,19 @@ test("a call for links lasts for as long as they come", async (t) => {
   assert.equal(ended, false);
   t.mock.timers.tick(10_000);
   await call;
+});
+
+test("subscriptions that take all of a connection's calls leave room for a payment", async (t) => {
+  const server = http2.createServer({ settings: { maxConcurrentStreams: 1 } });
+  server.on("stream", (stream, headers) => {
+    stream.on("error", () => {});
+    if (!headers[":path"]?.endsWith("/GetHistory")) stream.respond({ ":status": 404 }, { endStream: true });
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const node = new Node({ url: `http://127.0.0.1:${(server.address() as AddressInfo).port}` }, {});
+  t.after(() => (node.close(), server.close()));
+  const [chain, held] = [{ verifier: new Verifier(genesis) } as Chain, once(server, "stream")];
+  readPage(chain, node, { account: customer.address }, { wait: true }, t.signal).catch(() => {});
+  await held;
+  await assert.rejects(node.api.submit({}, { timeoutMs: 120_000 }), /404/);
 });

@@ -30,7 +30,7 @@ async function insist(url: string, calls: number): Promise<number> {
   const node = new Node({ url }, {});
   let failures = 0;
   for (let i = 0; i < calls; i++) await node.api.getStatus({}).catch(() => failures++);
-  node.connection.close();
+  node.close();
   await new Promise((drained) => process.once("beforeExit", drained));
   return failures;
 }

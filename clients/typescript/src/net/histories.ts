@@ -33,7 +33,7 @@ export async function readPage(chain: Chain, node: Node, subject: Subject, pagin
   const { cursor, newestFirst = false, limit, wait } = paging;
   const whose = "application" in subject ? subject : { account: subject.account.hex, reference: subject.reference, idempotencyKey: memoBytes(subject.key) };
   const minHeight = BigInt(chain.verifier.height);
-  const reply = await node.api.getHistory({ ...whose, cursor, newestFirst, limit, wait, minHeight, proof: {} }, { signal, timeoutMs });
+  const reply = await (wait ? node.waiting : node.api).getHistory({ ...whose, cursor, newestFirst, limit, wait, minHeight, proof: {} }, { signal, timeoutMs });
   proven(reply.height >= minHeight && reply.entries.length <= (limit || defaultLimit), "the page is stale or too long");
   // A cursor from the future would make a subscriber skip all that comes until then.
   await chain.confirm(node, Number(reply.height));

@@ -32,7 +32,10 @@ export class Node {
   readonly api: API;
   /** For pages of megablocks. */
   readonly bulk: API;
+  /** For calls that wait for news. They have a connection of their own, since a node takes only so many calls on each. */
+  readonly waiting: API;
   readonly connection: Connection;
+  readonly #waiting: Connection;
   roundTripMs = Infinity;
   avoidedUntil = 0;
   /** Until when nobody waits for its word on a certificate of past validators, since it has failed to give one. */
@@ -52,6 +55,13 @@ export class Node {
       if (method === NodeService.method.getLinks) this.linkBytes += bytes;
     }));
     this.bulk = createClient(NodeService, transport(this.connection.http, url, interceptors, pageBytes));
+    this.#waiting = dial({ url, tls, http1 });
+    this.waiting = createClient(NodeService, transport(this.#waiting.http, url, interceptors, replyBytes));
+  }
+
+  close(): void {
+    this.connection.close();
+    this.#waiting.close();
   }
 }
 

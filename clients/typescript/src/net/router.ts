@@ -203,7 +203,7 @@ export class Router {
   close(): void {
     this.#closed = new Error("the client is closed");
     for (const cancel of this.#cancels) cancel(this.#closed);
-    for (const node of this.#nodes.values()) node.connection.close();
+    for (const node of this.#nodes.values()) node.close();
   }
 }
 

@@ -2,17 +2,14 @@ package load
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"slices"
 	"time"
 
 	"tidewater.example/megablock/client"
-	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/cmd/trial/internal/traffic"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/wait"
 )
 
 // A bank is an account of two in three keys. It has four, and replaces one at a time.
@@ -88,51 +85,4 @@ func (d *drawer) deal(b *bank, t *intent, at time.Duration) {
 		}
 	}
 	b.last = *t
-}
-
-// subscribe follows this share's part of the watched accounts until the function that it returns is called.
-// That reads the rest of each history, and shows the witness all that was heard.
-func (g *Generator) subscribe(ctx context.Context) (finish func()) {
-	const pause, finishing = time.Second, 30 * time.Second
-	live, stop := context.WithCancel(ctx)
-	ending, giveUp := context.WithCancel(ctx)
-	watched, done := g.Workload.Watched(g.Accounts.Addresses), make(chan struct{})
-	count := 0
-	for i := g.Share; i < len(watched); i += g.Shares {
-		c, read := g.Clients[count%len(g.Clients)], record.Read{Account: &watched[i]}
-		count++
-		go func() {
-			defer func() { done <- struct{}{} }()
-			q := client.HistoryQuery{Subject: format.Subject{Account: watched[i]}, Cursor: format.Cursor{Height: 1}, Limit: client.MaxHistoryEntries}
-			for again := true; again; again = wait.Sleep(live, pause) {
-				for e, err := range c.Subscribe(live, q.Subject, q.Cursor, client.ReadOptions{}) {
-					if err == nil {
-						read.History, q.Cursor = append(read.History, e.ID), e.After()
-					}
-				}
-			}
-			for read.Height == 0 {
-				page, err := c.History(ending, q, client.ReadOptions{})
-				if err != nil {
-					g.books[0].lapse(g.Timeline.Now(), "a subscriber could not read the end of its history: "+err.Error())
-					return
-				}
-				for _, e := range page.Entries {
-					read.History = append(read.History, e.ID)
-				}
-				if q.Cursor = page.Next; page.Done {
-					read.Height = page.Height
-				}
-			}
-			g.Witness.Read(read)
-		}()
-	}
-	return func() {
-		stop()
-		defer giveUp()
-		defer time.AfterFunc(finishing, giveUp).Stop()
-		for range count {
-			<-done
-		}
-	}
 }

@@ -23,12 +23,31 @@ func (w *Workload) HasBanks() bool {
 	return false
 }
 
+// A Watch has so many accounts paid, and followed on so many streams.
+type Watch struct {
+	Accounts int `json:"accounts" must:"exist"`
+	Streams  int `json:"streams" must:"exist"`
+}
+
+// Watches returns among how many streams the watched accounts are divided, or zero if each is polled.
+func (w *Workload) Watches() (count int) {
+	for _, s := range w.Streams {
+		if s.Watch != nil {
+			count = max(count, s.Watch.Streams)
+		}
+	}
+	return count
+}
+
 // Watched returns those of the workload's accounts that have subscribers.
 func (w *Workload) Watched(accounts []format.Address) []format.Address {
 	count := 0
 	for _, s := range w.Streams {
 		if s.Banks != nil {
 			count = max(count, s.Banks.Subscribers)
+		}
+		if s.Watch != nil {
+			count = max(count, s.Watch.Accounts)
 		}
 	}
 	return accounts[max(w.Accounts-count, 0):w.Accounts]
