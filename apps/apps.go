@@ -78,7 +78,7 @@ func Genesis(accounts int) []genesis.Application {
 }
 
 // accountGrowth is the max_growth of the applications that keep a record for each account. It is room for 190 million
-// new accounts, which take 13 GB of a validator's disk and 1.1 GB of its memory in each of them.
+// new accounts, which take up to 21 GB of a validator's disk and 2.1 GB of its memory in each of them.
 const accountGrowth = 32 << 30
 
 // newSection returns an application's section of a genesis, without its money and its config.

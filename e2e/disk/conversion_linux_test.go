@@ -19,20 +19,37 @@ import (
 )
 
 //gate:race never
-func TestFaultsDuringAnUpgradeLoseNothing(t *testing.T) { upgradeAmongFaults(t, false) }
+func TestFaultsDuringAnUpgradeLoseNothing(t *testing.T) {
+	upgradeAmongFaults(t, legacy{release: FormerRelease})
+}
 
-func TestFaultsDuringAnArchivesUpgradeLoseNothing(t *testing.T) { upgradeAmongFaults(t, true) }
+func TestFaultsDuringAnArchivesUpgradeLoseNothing(t *testing.T) {
+	upgradeAmongFaults(t, legacy{release: FormerRelease, archive: true})
+}
 
-// bequeath has the former release make and use a network of one, so that no peer can make up for a loss.
-func bequeath(t *testing.T, archive bool) (patient, *Books) {
+func TestFaultsDuringTheUpgradeOfAStateInPagesLoseNothing(t *testing.T) {
+	upgradeAmongFaults(t, legacy{release: Format3Release, paged: true})
+}
+
+// A legacy says which release has made a home, and how.
+type legacy struct {
+	release        func() (string, error)
+	archive, paged bool
+}
+
+// bequeath has an earlier release make and use a network of one, so that no peer can make up for a loss.
+func bequeath(t *testing.T, l legacy) (patient, *Books) {
 	root, losePower := mountFragile(t)
 	spec, home := must.Get(testnet.LocalNodes(1))[0], config.Home(filepath.Join(root, "disk", "home"))
-	former, err := FormerRelease()
+	former, err := l.release()
 	Check(t, err)
 	Check(t, exec.Command(former, "init", "--home", string(home), "--mesh", spec.Mesh, "--api", spec.API, "--admin", spec.Admin).Run())
 	Check(t, os.Symlink(filepath.Join(root, "node.log"), home.Path("node.log"))) // so that a power loss spares it
 	t.Cleanup(func() { InspectLogs(t, filepath.Dir(string(home))) })
-	settings := regexp.MustCompile(`\narchive = \w+`).ReplaceAllString(ReadFile(t, home.ConfigFile()), fmt.Sprint("\narchive = ", archive))
+	settings := regexp.MustCompile(`\narchive = \w+`).ReplaceAllString(ReadFile(t, home.ConfigFile()), fmt.Sprint("\narchive = ", l.archive))
+	if l.paged {
+		settings = "state_memory_mib = 1\n" + regexp.MustCompile(`\nstate_memory_mib = \d+`).ReplaceAllString(settings, "")
+	}
 	Check(t, os.WriteFile(home.ConfigFile(), []byte(settings), 0o644))
 
 	n := &Network{T: t, Genesis: must.Get(genesis.Load(home.GenesisFile()))}
@@ -50,6 +67,9 @@ func bequeath(t *testing.T, archive bool) (patient, *Books) {
 	stop()
 	b.CheckNewest(v) // Its applications have then committed every payment's height. A later replay might skip the last.
 	StopCleanly(v)
+	if pages := must.Get(filepath.Glob(filepath.Join(v.ApplicationDir("ledger"), "state/pages/*"))); l.paged != (len(pages) > 0) {
+		t.Fatalf("the script has failed: the earlier release has left %d files of pages", len(pages))
+	}
 	v.Program = ""
 	v.Configure(func(c *config.Config) { c.StateMemory = 1 }) // so that the states move to pages
 	return patient{Node: v, losePower: losePower}, b
@@ -57,8 +77,8 @@ func bequeath(t *testing.T, archive bool) (patient, *Books) {
 
 // upgradeAmongFaults has the first starts of this release fail, later and later, until it has taken some payments or lived for seconds.
 // To search for new failures, add -count 10 -extreme-seed 0.
-func upgradeAmongFaults(t *testing.T, archive bool) {
-	p, b := bequeath(t, archive)
+func upgradeAmongFaults(t *testing.T, l legacy) {
+	p, b := bequeath(t, l)
 	inherited, last := b.Count(), b.Entries[b.Count()-1].Height
 	w := newWitness(b, p.Node)
 	stopAsking, stop := w.keepAsking(), b.KeepPaying()
@@ -75,7 +95,7 @@ func upgradeAmongFaults(t *testing.T, archive bool) {
 	stop()
 	w.awaitWhole()
 	stopAsking()
-	for height := last; height > 0 && (archive || height+50 > last); height-- {
+	for height := last; height > 0 && (l.archive || height+50 > last); height-- {
 		b.CheckState(p.Client, height)
 	}
 	b.CheckRecovered(p.Node)

@@ -101,6 +101,8 @@ On a crowded machine, a validator that was ten seconds behind made about 2.5 rea
 
 ## What is left
 
+Sweeps and the mirror of tips have since given way to [patches and a redo log](patches-and-redo-log.md).
+
 - A cold key costs about 30 µs in all: reading and hashing its page, opening it, saving five new tips, and sweeping. Packing a page's tips into one entry would cut the saves.
 - Only keys that the forecast guesses are read ahead: the sender and the first address, in one table. Any other cold key stalls a build by one read, which nobody pays for.
 - A genesis runs on one thread, and a wiped validator runs it before it takes a snapshot. Proofs of old heights in a large state were not measured. Each of those opens most of a bucket's pages.

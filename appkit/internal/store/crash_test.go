@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/must"
@@ -232,7 +233,7 @@ func TestDamagedStateIsRefused(t *testing.T) {
 	options := optionsFor(vfs.NewMem(), model{"a": "1", "b": "2"})
 	must.Get(0, must.Get(Open(options)).Close())
 	db := must.Get(pebble.Open("store/state", pebbleOptions(options)))
-	must.Get(0, db.DeleteRange([]byte{entryPrefix, 0x80}, []byte{entryPrefix + 1}, pebble.Sync))
+	must.Get(0, db.DeleteRange(redoKey(1, trie.Shards/2), []byte{redoPrefix + 1}, pebble.Sync))
 	must.Get(0, db.Close())
 	if _, err := Open(options); !errors.Is(err, errDamaged) {
 		t.Errorf("Open returns %v", err)

@@ -16,8 +16,8 @@ import (
 // This file saves and loads the log of changed leaves.
 
 // extendLog adds a segment with the steps that lead to a state, prunes the log, and ingests all
-// that together with what has been written to w. It also deletes some keys that lie above the segments.
-func (d *disk) extendLog(w *tableWriter, to state, steps []wayBack, obsolete [][]byte) error {
+// that together with w and the tables of the redo log. It also deletes some keys that lie above the segments.
+func (d *disk) extendLog(w *tableWriter, redo []string, to state, steps []wayBack, obsolete [][]byte) error {
 	cells := tableWriter{disk: d, cells: "segment"}
 	added, err := writeSegment(&cells, steps, to.height)
 	if err := errors.Join(err, cells.finish()); err != nil {
@@ -39,7 +39,7 @@ func (d *disk) extendLog(w *tableWriter, to state, steps []wayBack, obsolete [][
 	if err := w.finish(); err != nil {
 		return err
 	}
-	if paths := slices.Concat(w.paths, shortcuts, cells.paths); pruned == 0 {
+	if paths := slices.Concat(w.paths, redo, shortcuts, cells.paths); pruned == 0 {
 		err = d.db.Ingest(context.Background(), paths)
 	} else {
 		old := pebble.KeyRange{Start: []byte{cellPrefix}, End: heightKey(cellPrefix, segments[0].from())}
@@ -150,5 +150,5 @@ func (d *disk) convertUndos(saved state) error {
 		}
 		steps[i], later = newWayBack(state{heightOf(keys[i]), earlier}, later, undo), earlier
 	}
-	return d.extendLog(&tableWriter{disk: d}, saved, steps, keys)
+	return d.extendLog(&tableWriter{disk: d}, nil, saved, steps, keys)
 }

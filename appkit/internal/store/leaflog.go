@@ -47,6 +47,13 @@ func (l *leafLog) set(segments []*segment, end state) {
 	}
 }
 
+// endTree returns the saved tree, only to be compared.
+func (l *leafLog) endTree() *trie.Tree {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.end.tree
+}
+
 func (l *leafLog) close() {
 	l.dbMu.Lock()
 	defer l.dbMu.Unlock()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -125,6 +127,8 @@ func TestAStateOnDiskMatchesOneInMemory(test *testing.T) {
 				}
 			},
 			"save":    func(*rapid.T) { must.Do(errors.Join(paged.saver.save(), whole.saver.save())) },
+			"fold":    func(*rapid.T) { foldAll(paged) },
+			"files":   func(*rapid.T) { must.Do(errors.Join(checkFiles(paged), whole.saver.save())) },
 			"restart": func(*rapid.T) { stop(); paged = must.Get(Open(options)) },
 			"": func(t *rapid.T) {
 				info := must.Get(paged.Info())
@@ -314,4 +318,39 @@ func TestAGenesisReadsWhatHasGoneToTheDisk(t *testing.T) {
 	if got := must.Get(s.Info()).Usage.Bytes; int64(got) != want.size().Bytes {
 		t.Errorf("it has %d bytes, want %d", got, want.size().Bytes)
 	}
+}
+
+// Each version has as many cold keys as a height of a replay, which asks for a root only after the last.
+func TestALongReplayReadsNoPageAgainAtItsSeal(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	synctest.Test(t, func(t *testing.T) {
+		const versions, each = 40, 500
+		all, disk := model{}, &meteredFS{FS: vfs.NewMem(), counts: map[string]int{}}
+		for i := range versions * each {
+			all[fmt.Sprint("account", i)] = strings.Repeat("g", 60)
+		}
+		s := must.Get(Open(pagedOptions(disk, all, 1<<20)))
+		defer func() { must.Do(s.Close()) }()
+		id, executing, sealing := must.Get(s.Info()).Version, 0, 0
+		disk.take()
+		for version := range versions {
+			writes := model{}
+			for i := range each {
+				writes[fmt.Sprint("account", version*each+i)] = "new"
+			}
+			d := must.Get(s.Begin(id, 0, 0))
+			writes.write(d)
+			d.EndItem(true)
+			executing += disk.take()["reads/write"]
+			next, _, err := d.Finish()
+			id = must.Get(next, err)
+			synctest.Wait()
+			sealing += disk.take()["reads/write"]
+			maps.Copy(all, writes)
+		}
+		root := must.Get(s.Seal(id))
+		if sealing += disk.take()["reads/write"]; root != all.root() || executing > len(all) || sealing > executing/100 {
+			t.Errorf("%d cold keys take %d reads, and %d more to seal", len(all), executing, sealing)
+		}
+	})
 }

@@ -26,6 +26,8 @@ type version struct {
 	tree  *trie.Tree // once sealed
 	// sealing is set while a call makes its tree, and closed afterwards.
 	sealing chan struct{}
+	// unsealed counts the writes since the last ancestor that was sealed, or about to be.
+	unsealed int
 
 	// holds counts its name, its children and drafts, and the calls that use it.
 	holds int
@@ -177,7 +179,16 @@ func (s *Store) add(v, began *version, guess int) (protocol.Version, error) {
 	if began != s.committed {
 		v.below = nil
 	}
-	return s.name(v), nil
+	id := s.name(v)
+	if v.unsealed = len(v.writes.log); v.parent.tree == nil && v.parent.sealing == nil {
+		v.unsealed += v.parent.unsealed
+	}
+	// A replay asks for no root until many heights later. By then the ways to its cold keys would have left the cache.
+	if v.unsealed > cacheBytes(s.options.Memory)/cacheBytesEachWrite && s.committed.tree.Paged() {
+		v.unsealed = 0
+		go func() { _, _ = s.Seal(id) }() // Whoever needs the root meets any failure again.
+	}
+	return id, nil
 }
 
 // Seal returns a version's root. It hashes only what was written since the

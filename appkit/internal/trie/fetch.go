@@ -40,7 +40,7 @@ func (f *Forest) Fetch(keys [][]byte) {
 		f.indexMu.RUnlock()
 		for i := range searches {
 			if s := &searches[i]; s.shard != nil {
-				f.request(s.shard, &s.stub)
+				f.request(s.shard, &s.stub, &s.path)
 			}
 		}
 		f.finish(head, searches)
@@ -97,11 +97,13 @@ func (t *Tree) locate(searches []search) {
 func (f *Forest) finish(head *Tree, searches []search) {
 	for i := range searches {
 		if s := &searches[i]; s.shard != nil {
-			part, err := f.read(s.shard, &s.stub)
+			way, kept, err := f.way(s.shard, &s.stub, &s.path)
 			if err != nil {
 				return
 			}
-			s.value = part.get(&s.path, s.key)
+			if s.value = way.value(); !kept {
+				f.ways.add(s.path, way)
+			}
 		}
 	}
 	f.indexMu.RLock()

@@ -16,16 +16,21 @@ type Restorer struct {
 	tips   []Change
 }
 
-// Restore begins a forest that caches so many bytes of pages, and calls failed, on
+// Restore begins a forest that caches so many bytes of pages and of ways through them, and calls failed, on
 // any goroutine, if it cannot read one. The caller must call Finish or Abandon.
 func Restore(cacheBytes int, failed func(error)) *Restorer {
 	f := newForest()
-	f.cache.limit, f.failed = cacheBytes, failed
+	f.pages.limit, f.ways.limit, f.failed = cacheBytes/4, cacheBytes-cacheBytes/4, failed
 	return &Restorer{forest: f}
 }
 
 // Add takes the next tips in the order of their paths, and keeps their bytes for a while.
 func (r *Restorer) Add(tips []Change) {
+	for i := range tips {
+		if index := tips[i].Path.Shard(); tips[i].IsStub() {
+			r.shards.count(index, r.shards.pagesOf[index]+1)
+		}
+	}
 	if r.tips = append(r.tips, tips...); len(r.tips) >= restoredTips {
 		r.forest.Extend(r.tips)
 		r.tips = r.tips[:0]
@@ -42,7 +47,7 @@ func (r *Restorer) Abandon() { r.forest.Close() }
 func (r *Restorer) Finish(size Size) (*Forest, error) {
 	f := r.forest
 	f.Extend(r.tips)
-	if f.head.size = size; r.shards.pages > 0 {
+	if f.head.size = size; r.shards.shards != [Shards]*Shard{} {
 		f.head.shards = new(r.shards)
 	}
 	if f.head.root == 0 {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -107,14 +106,13 @@ func TestManyColdPagesShareOneWait(t *testing.T) {
 }
 
 func TestABacklogTakesOneReadForEachColdKey(t *testing.T) {
-	bug := knownbug.Expect(t, "pages that are read ahead for a backlog push each other out of the cache")
 	keys, changes := oneHeight()
 	f, file := oneShard(t, keys)
-	f.cache.limit = len(file.data) / 4
+	f.pages.limit = len(file.data) / 4
 	f.Fetch(keys)
 	f.head.Apply(changes).Release()
 	if must.Do(f.Err()); file.reads > len(keys) {
-		bug.Errorf("%d keys take %d reads", len(keys), file.reads)
+		t.Errorf("%d keys take %d reads", len(keys), file.reads)
 	}
 }
 

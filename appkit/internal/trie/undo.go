@@ -1,5 +1,7 @@
 package trie
 
+const typicalEntryBytes = 64
+
 // An Undo takes a tree back to an earlier one. Its pieces, joined or not, are
 // entries as [AppendEntry] writes them, in which an empty value stands for
 // absence, and a later entry overrides an earlier one.
@@ -15,7 +17,6 @@ func (u Undo) Bytes() (size int) {
 
 // Changes returns the undo as [Tree.Apply] takes it, without copying keys or values.
 func (u Undo) Changes() ([]Change, error) {
-	const typicalEntryBytes = 64
 	changes, err := u.AppendEntries(make([]Change, 0, u.Bytes()/typicalEntryBytes))
 	return Sorted(changes), err
 }

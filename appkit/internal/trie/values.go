@@ -22,7 +22,7 @@ func (t *Tree) Fill(changes []Change) error {
 		}
 		for i := range searches {
 			c, n := &changes[i], searches[i].at
-			if c.Value = nil; n.isStub() {
+			if c.Value = nil; n.isStub() && new(n.stub()).covers(&c.Path) {
 				part, err := t.read(n)
 				if err != nil {
 					return err

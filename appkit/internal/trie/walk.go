@@ -39,14 +39,6 @@ type walk []ref
 func (w walk) next() ref { return w[len(w)-1] }
 func (w *walk) skip()    { *w = (*w)[:len(*w)-1] }
 
-// from returns a walk of a subtree, which may be zero, in the memory of w.
-func (w walk) from(r ref) walk {
-	if r == 0 {
-		return w[:0]
-	}
-	return append(w[:0], r)
-}
-
 // enter replaces the next subtree with its children.
 func (w *walk) enter(a *arena) {
 	n := a.node(w.next())
