@@ -33,7 +33,19 @@ Two rules keep the cache from being outrun. The node announces no arrivals to a 
 
 ## Measurements
 
-`go test ./appkit/internal/store -run XXX -bench 'Pages$'` increments accounts by Zipf's law (0.99), with a save every 5 s of the chain's time. On a busy machine, with `-keys 5000000 -memory 38 -rate 4500`, a write cost 2,258 bytes before and 280 after.
+`go test ./appkit/internal/store -run XXX -bench 'Pages$'` increments accounts by Zipf's law (0.99), with a save every 5 s of the chain's time. It checks every value that it reads.
+The runs have `-keys 5000000`, and stand for larger states by giving each account as little memory as those have. Each is one run on a busy machine, so bytes and reads are reliable, and times are not.
+
+| Flags | Like this many accounts in 384 MiB | Store | Bytes a write | Of pages | Of tips or the redo log | Of leaves | Reads a write | µs a write |
+|---|---|---|---|---|---|---|---|---|
+| `-memory 38 -rate 4500` | 50 million | before | 2,258 | 1,805 | 359 | 94 | 0.41 | 36 |
+| | | after | 280 | 118 | 68 | 94 | 0.39 | 26 |
+| `-memory 19 -rate 4500 -seed 7` | 100 million | before | 4,506 | 3,980 | 431 | 96 | 0.49 | 49 |
+| | | redo log and ways, without patches | 3,518 | 3,267 | 155 | 95 | | 68 |
+| | | after | 324 | 147 | 81 | 95 | 0.45 | 31 |
+| `-memory 4 -rate 900` | 500 million | after | 337 | | | | 0.56 | |
+
+So the patches give three quarters of the gain in bytes, and the redo log the rest. The price, in the first pair, is 145 MiB of memory in place of 118, and a start of 1.35 s in place of 0.33, since it replays the log.
 
 ## What is left
 
