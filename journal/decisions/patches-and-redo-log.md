@@ -47,6 +47,16 @@ The runs have `-keys 5000000`, and stand for larger states by giving each accoun
 
 So the patches give three quarters of the gain in bytes, and the redo log the rest. The price, in the first pair, is 145 MiB of memory in place of 118, and a start of 1.35 s in place of 0.33, since it replays the log.
 
+On a quiet 32-core machine, old and new ran alternately with `-benchtime 160x -keys 5000000 -memory 19 -rate 4500 -warm 100 -seed 11`:
+
+| | µs of CPU a write | Reads a write | Start, s | MiB |
+|---|---|---|---|---|
+| before | 47.9, 53.5, 49.3 | 0.49 | 0.28 to 0.32 | 98 |
+| after | 28.6, 26.9, 23.7 | 0.45 | 0.41 to 0.46 | 119 |
+
+Those runs wrote 4,517 and 193 bytes a write, but 193 flatters the new store: after so short a warm-up most patches had yet to fill. The table above has the figure with `-warm 300`.
+No run has had a state of full size, or a whole network.
+
 ## What is left
 
 - A cold key still costs a read, and the hashing of its whole page.
