@@ -1,5 +1,5 @@
 /*
- * One height: CometBFT's lock rules, the signer's lock, restarts, and the valid block.
+ * One height: the lock rule of package tendermint, the signer's lock, restarts, and the valid block.
  *
  * Three honest validators go through up to ROUNDS rounds of chaos, and restart as often as
  * the adversary likes. Then the network turns calm, and they must decide.
@@ -26,7 +26,7 @@
 #define TRAITOR    3 /* its place among the proposers */
 
 typedef Validator {
-	/* CometBFT's state machine. A restart empties it. */
+	/* tendermint.State and tendermint.Votes. A restart empties it. */
 	byte round, step;
 	byte lockedRound; /* the locked block is polka[lockedRound] */
 	short polkas;     /* bit r is set if its vote set holds the polka of round r */
@@ -120,7 +120,7 @@ inline signPrecommit() {
 	fi
 }
 
-/* ---- CometBFT v0.40.1, consensus/state.go ---- */
+/* ---- tendermint.Next ---- */
 
 inline enterNewRound(r) {
 	printf("  %d enters round %d\n", me, r);
@@ -128,59 +128,42 @@ inline enterNewRound(r) {
 	self.step = PROPOSE
 }
 
-/* addVote, for a new prevote in a round whose polka the vote set then holds. */
-inline addPrevote(r) {
-	if
-	:: r <= self.round && overrules(r, self.lockedRound) ->
-		when(r < self.round, reached("the polka of an earlier round unlocks"));
-		printf("  %d unlocks\n", me);
-		self.lockedRound = 0
-	:: else
-	fi;
-	when(r > self.round, enterNewRound(r))
-}
-
-/* Votes that the vote set already holds are duplicates, and do nothing. */
+/* The polka may be of any round, also of one that the validator has yet to reach. */
 inline receivePolka(r) {
-	if
-	:: !holds(r) ->
-		printf("  %d receives the polka of round %d, for %c\n", me, r, letter(polka[r]));
-		self.polkas = self.polkas | (1 << r);
-		addPrevote(r)
-	:: else
-	fi
+	when(!holds(r), printf("  %d receives the polka of round %d, for %c\n", me, r, letter(polka[r])));
+	self.polkas = self.polkas | (1 << r)
 }
 
-/* A locked validator prevotes its lock, whatever is proposed. */
+#ifdef NO_EARLIER_POLKA
+#define firstThatReleases self.round
+#else
+#define firstThatReleases 1
+#endif
+
+/* A locked validator prevotes its lock, whatever is proposed, unless a later polka has released that. */
 inline enterPrevote(proposed) {
 	self.step = PREVOTE;
 	want = (self.lockedRound > 0 -> polka[self.lockedRound] : proposed);
-	signPrevote();
-	when(holds(open), addPrevote(open)) /* its own vote comes back to it */
+	for (k : firstThatReleases .. self.round) {
+		when(holds(k) && overrules(k, self.lockedRound), reached("a polka releases a lock"); want = proposed)
+	}
+	signPrevote()
 }
 
 inline enterPrecommit(hasBlock) {
 	self.step = PRECOMMIT;
 	want = NIL;
 	if
-	:: !holds(self.round)
 	:: holds(self.round) && isBlock(polka[self.round]) && (hasBlock || polka[self.lockedRound] == polka[self.round]) ->
 		printf("  %d locks in round %d\n", me, self.round);
 		want = polka[self.round];
 		self.lockedRound = self.round
-	:: else -> self.lockedRound = 0 /* a polka for nil, or for a block that it lacks */
+	:: else
 	fi;
 	when(self.round == open, signPrecommit()) /* the signer refuses the past */
 }
 
 /* ---- The engine ---- */
-
-/* The inbox holds back the votes of a round until the state machine is there. */
-#ifdef NO_HOLD_BACK
-#define deliverable(r) ((r) <= open)
-#else
-#define deliverable(r) ((r) <= self.round)
-#endif
 
 inline restart() {
 	printf("  %d restarts\n", me);
@@ -193,13 +176,13 @@ inline restart() {
 #endif
 }
 
-/* On its way back the state machine may pass an old round, and lock there. */
+/* On its way back the session may pass an old round, and lock there. */
 inline restartThrough(r) {
 	restart();
 	enterNewRound(r);
 	receivePolka(r);
 	enterPrecommit(true);
-	when(self.lockRound != r, reached("the state machine and the signer have different locks"));
+	when(self.lockRound != r, reached("the session and the signer have different locks"));
 	enterNewRound(open)
 }
 
@@ -210,7 +193,7 @@ inline restartThrough(r) {
 
 inline stepAbout(r) {
 	if
-	:: d_step { deliverable(r) && polka[r] != NOTHING && !holds(r) -> receivePolka(r) }
+	:: d_step { r <= open && polka[r] != NOTHING && !holds(r) -> receivePolka(r) }
 	:: d_step { r < open && isBlock(polka[r]) -> restartThrough(r) }
 	fi
 }

@@ -12,6 +12,12 @@
  * rolled back. Then 3 is honest and votes, but never answers. Of 7 units of power, 0 and a traitor
  * hold two each. So a seventh is silent, and the traitor and 2 hold just under half.
  *
+ * AHEAD is a design that the engine does not have yet: the first round's prevotes run ahead of the open height. No record
+ * holds them and no answer shows them. So a key can have precommitted at the second height above the newest certificate
+ * that a recovery finds, and the recovery must take a lock at both. The height here is either of the two, anew at each
+ * loss: it can be the second for as long as no whole validator has signed there. The two heights share nothing else,
+ * since only a block on the decided parent is ever precommitted.
+ *
  * Only signers are modelled. A key may sign whatever its record and its lock permit, in any
  * round that the pacer could enter. The traitor has no process, as in the other models.
  */
@@ -59,6 +65,7 @@ typedef Validator {
 	byte furthest;   /* the position of its last vote */
 	byte lockRound;  /* of its lock and of its valid block, which is candidate[lockRound] */
 
+	bit hasPrevotedFirst; /* with AHEAD; it never does after a start */
 	byte heard; /* bit j is set if j's second answer has come */
 
 	/* The truth about the key: the last position of any vote, and of any but an opening. */
@@ -91,14 +98,23 @@ hidden byte i, j, k, moved; /* scratch: `hidden` keeps it out of the state */
 #else
 #define leavesRoom(me, r) true
 #endif
-#define maySign(me, r, step) ((r) <= ROUNDS && leavesRoom(me, r) && !v[me].recovering && \
+#ifdef AHEAD
+#define isFirst(r) ((r) == 1)
+/* pacer.isAhead: a key that has gone ahead precommits only with a quorum's help, or as it leaves for a later round. */
+#define isAided(me, r, step) ((r) != 2 || (step) == PREVOTE || \
+	passed(at(1, PRECOMMIT)) >= QUORUM || passed(at(2, PREVOTE)) >= QUORUM || passed(at(3, PREVOTE)) >= BLOCKING)
+#else
+#define isFirst(r) false
+#define isAided(me, r, step) true
+#endif
+#define maySign(me, r, step) ((r) <= ROUNDS && isAided(me, r, step) && leavesRoom(me, r) && !v[me].recovering && \
 	(r) >= v[me].firstRound && at(r, step) > v[me].furthest && (mayEnter(me, r) || goesAhead(me, r, step)))
 
 #define overrules(me, k, r) \
 	((k) > v[me].lockRound && (k) <= (r) && polka(k) && candidate[k] != candidate[v[me].lockRound])
 #define lockAllows(me, r, value) (v[me].lockRound == 0 || value == candidate[v[me].lockRound] || \
 	overrules(me, 2, r) || overrules(me, 3, r) || overrules(me, 4, r))
-#define mayPrevote(me, r, value) (maySign(me, r, PREVOTE) && !polka(r) && \
+#define mayPrevote(me, r, value) (maySign(me, r, PREVOTE) && !polka(r) && !(isFirst(r) && v[me].hasPrevotedFirst) && \
 	(candidate[r] == NOTHING || candidate[r] == value) && lockAllows(me, r, value))
 
 /* Forgets votes that can no longer count, so that states that differ only there are one. */
@@ -116,6 +132,7 @@ inline forget() {
 
 inline sign(me, position) {
 	require(position > v[me].everVoted, "double signature");
+	v[me].hasPrevotedFirst = 0; /* which no longer matters */
 	v[me].everVoted = position;
 	v[me].everReached = max(v[me].everReached, position);
 	v[me].furthest = position;
@@ -126,7 +143,10 @@ inline prevote(me, r, value) {
 	printf("%d prevotes %c in round %d\n", me, letter(value), r);
 	candidate[r] = value;
 	prevotes[r] = prevotes[r] + power(me);
-	sign(me, at(r, PREVOTE))
+	if
+	:: isFirst(r) -> v[me].hasPrevotedFirst = 1
+	:: else -> sign(me, at(r, PREVOTE))
+	fi
 }
 
 inline precommitNil(me, r) {
@@ -155,7 +175,7 @@ inline precommitBlock(me, r) {
 inline voteIn(me, r) {
 	if
 #ifdef TWO_LOST
-	:: d_step { maySign(me, r, PREVOTE) -> printf("%d prevotes in round %d\n", me, r); sign(me, at(r, PREVOTE)) }
+	:: d_step { maySign(me, r, PREVOTE) && !isFirst(r) -> printf("%d prevotes in round %d\n", me, r); sign(me, at(r, PREVOTE)) }
 #else
 	:: d_step { mayPrevote(me, r, X) -> prevote(me, r, X) }
 	:: d_step { mayPrevote(me, r, Y) && (named(X) || named(Y)) -> prevote(me, r, Y) }
@@ -182,7 +202,8 @@ inline voteIn(me, r) {
  * and takes no lock, before its opening is signed.
  */
 #define shown(j) (UNHEARD >> (j) & 1 -> 0 : v[j].furthest)
-#define mayResumeAt(r) (losses < LOSSES && (r) >= max(1, roundOf(max(shown(0), shown(1)))) + 2)
+#define mayResumeAt(r) (losses < LOSSES && ((r) >= max(1, roundOf(max(shown(0), shown(1)))) + 2 || isSecondHeight(r)))
+#define isSecondHeight(r) (isFirst((r) - 1) && shown(0) == 0 && shown(1) == 0) /* barsAfter bars its first round */
 
 inline loseAndResume(me, r) {
 	printf("%d loses its record, and bars the rounds below %d\n", me, r);
@@ -198,7 +219,14 @@ inline loseAndResume(me, r) {
 	v[me].lockRound = max(v[0].lockRound, v[1].lockRound)
 #else
 	require(at(r, PRECOMMIT) > v[me].everVoted, "double signature");
+#ifdef NO_SECOND_LOCK
+	v[me].recovering = r > 2;
+#else
 	v[me].recovering = true;
+#endif
+#if defined(AHEAD) && !defined(TWO_LOST)
+	when(r == 2 && v[me].lockRound == 1, reached("a key forgets a lock of the second height"));
+#endif
 	v[me].lockRound = 0;
 	v[me].furthest = at(r, PRECOMMIT);
 	v[me].everReached = max(v[me].everReached, v[me].furthest)

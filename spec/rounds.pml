@@ -18,17 +18,13 @@
 #endif
 #define HONEST 3
 
-/* CometBFT's step when it has a quorum of precommits for a block, and lacks the block. */
-#define COMMIT 3
-
 typedef Validator {
-	byte round, step; /* CometBFT's state machine */
+	byte round, step; /* tendermint.State */
 	byte unnoted;     /* bit j is set if the vote set has j's prevote of this round, and the inbox's voters do not */
 	byte furthest     /* the position of its last vote, which the signer's record keeps */
 }
 
 Validator v[HONEST];
-byte validRound;         /* of the newest valid block that an honest validator has */
 bool calm;
 byte lastRound = ROUNDS; /* nobody goes beyond it */
 
@@ -57,11 +53,11 @@ inline sign(me, kind) {
 		when(kind == PREVOTE, printf("%d prevotes in round %d\n", me, v[me].round));
 		when(kind == PRECOMMIT, printf("%d precommits in round %d\n", me, v[me].round));
 		v[me].furthest = at(v[me].round, kind)
-	:: else -> reached("after a restart the state machine asks for a vote of the past")
+	:: else -> reached("after a restart the session asks for a vote of the past")
 	fi
 }
 
-/* ---- CometBFT v0.40.1, consensus/state.go ---- */
+/* ---- tendermint.Next ---- */
 
 inline enterPrevote(me) {
 	v[me].step = PREVOTE;
@@ -73,18 +69,12 @@ inline enterPrecommit(me) {
 	sign(me, PRECOMMIT)
 }
 
-inline enterCommit(me, decided) {
-	printf("%d has the precommits of round %d, and not their block\n", me, decided);
-	when(decided == v[me].round && v[me].step < PRECOMMIT, enterPrecommit(me));
-	v[me].step = COMMIT
-}
-
-/* The precommit timeout of round r - 1 opens round r. handleTimeout drops it in that round's commit step. */
-#define obeys(me, r) ((r) <= lastRound && ((r) > v[me].round + 1 || (r) == v[me].round + 1 && v[me].step != COMMIT))
+/* The precommit timeout of round r - 1 opens round r. */
+#define obeys(me, r) ((r) <= lastRound && (r) > v[me].round)
 
 inline timeOutInto(me, r) {
 	when(r > v[me].round + 1, reached("a validator skips a round"));
-	when(r > v[me].round + 1 || v[me].step < PRECOMMIT, enterPrecommit(me));
+	when(v[me].step < PRECOMMIT, enterPrecommit(me));
 	v[me].round = r;
 	v[me].step = PROPOSE;
 	v[me].unnoted = 0;
@@ -127,13 +117,12 @@ inline timeOut(me) {
 /* The traitor shows the polka of the validator's round, whose prevotes it may have missed. */
 inline receiveValid(me) {
 	printf("%d is shown the valid block of round %d\n", me, v[me].round);
-	validRound = max(validRound, v[me].round);
 #ifdef NO_NOTING
 	for (k : 0 .. HONEST - 1) {
 		when(k != me && v[k].furthest == at(v[me].round, PREVOTE), v[me].unnoted = v[me].unnoted | (1 << k))
 	}
-	skip
 #endif
+	skip
 }
 
 inline restart(me) {
@@ -143,11 +132,6 @@ inline restart(me) {
 	v[me].unnoted = 0
 }
 
-/* The two others may have precommitted a block in round r. If so they have it as a valid block. */
-#define mayCommit(me, r) \
-	((r) <= v[me].round && (r) <= validRound && \
-	v[(me + 1) % HONEST].furthest >= at(r, PRECOMMIT) && v[(me + 2) % HONEST].furthest >= at(r, PRECOMMIT))
-
 inline chaosStep(me) {
 	if
 	:: skipRounds(me)
@@ -156,22 +140,11 @@ inline chaosStep(me) {
 	:: d_step { v[me].step == PREVOTE -> enterPrecommit(me) } /* the turn has been passed */
 	:: d_step { v[me].round == 1 && v[me].step == PRECOMMIT -> timeOutInto(me, 2) } /* and the next proposal has come */
 	:: d_step { prevoted(me) -> receiveValid(me) }
-	:: d_step { mayCommit(me, 1) -> enterCommit(me, 1) }
-	:: d_step { mayCommit(me, 2) -> enterCommit(me, 2) }
-	:: d_step { mayCommit(me, 3) -> enterCommit(me, 3) }
-	:: d_step { mayCommit(me, 4) -> enterCommit(me, 4) }
 	:: d_step { restart(me) }
 	fi
 }
 
 /* ---- Calm ---- */
-
-/* Repair has brought everyone the newest valid block. The inbox holds back its polka, but not its parts. */
-#ifdef NO_EARLY_BLOCK
-#define decides(me) (v[me].step == COMMIT && validRound <= v[me].round)
-#else
-#define decides(me) (v[me].step == COMMIT)
-#endif
 
 #define isNew(me) (v[me].round == v[0].round && v[me].step == PROPOSE && roundOf(v[me].furthest) < v[me].round)
 
@@ -200,7 +173,6 @@ inline beginCalm() {
 }
 
 inline explainHalt() {
-	require(v[0].step != COMMIT && v[1].step != COMMIT && v[2].step != COMMIT, "halt: a validator waits for a block that it has");
 	require(v[0].unnoted + v[1].unnoted + v[2].unnoted == 0, "halt: a validator does not count prevotes that it has");
 	require(false, "halt")
 }
@@ -218,7 +190,6 @@ active proctype adversary() {
 
 	/* `else` is taken only if no other branch can be. */
 	do
-	:: decides(0) || decides(1) || decides(2) -> reached("calm ends in the commit step"); break
 	:: isNew(0) && isNew(1) && isNew(2) -> reached("calm ends in a new round"); break
 	:: else ->
 		if

@@ -1,5 +1,7 @@
 # How much of CometBFT to use
 
+This entry tells why the engine was built on CometBFT's state machine. It has since been given [a core of its own](own-core.md).
+
 ## The problem
 
 The project's early experiments (100 machines, 80 ms round trips) showed that CometBFT is
@@ -110,7 +112,7 @@ No other Go library fitted, judging by their sources. Gordian has no release and
 
 ## The price
 
-- The engine leans on more than CometBFT's documented interfaces. [`internals.go`](../../internal/consensus/engine/internals.go) lists each use, with its test.
+- The engine leans on more than CometBFT's documented interfaces. `internals.go` listed each use, with its test.
 - Termination is no longer CometBFT's. We did not see that at first, and one faulty validator could halt the chain.
 - Equivocation is saved and reported, but not put into blocks. A validator that tells different
   peers different things is caught when repair or the next block brings the two together. One

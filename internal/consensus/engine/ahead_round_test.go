@@ -37,8 +37,12 @@ func TestWhatAKeySignsUnaidedLiesWithinTheLeastBar(t *testing.T) {
 	for name, enter := range map[string]func(*stage) signer.Block{
 		"with the second round's proposal": func(s *stage) signer.Block { return s.propose(1).Block },
 		"with a pass that has overtaken that": func(s *stage) signer.Block {
+			// That takes a pass just between the session's choice to go ahead and its arrival. The same state is staged here.
+			s.chain.doubting.Store(true)
+			s.propose(1)
+			s.pass(0)
+			s.inbox.read(1, func(shelf *shelf) { shelf.proposals[1].heard = false })
 			pass(s, 1)
-			s.inbox.addTimeout(timeout{Height: 1, Step: timeoutSteps[awaitPrecommits]})
 			return signer.Block{}
 		},
 	} {

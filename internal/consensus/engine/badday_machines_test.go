@@ -30,7 +30,7 @@ var txScale = flag.Int("scale", 15, "how many transactions each of the rig's sta
 // What work costs on the median virtual machine of the target rig, whose yardstick was 62 µs and whose
 // traffic went through tunnels on the same cores. A width is how many cores it can use at once.
 const (
-	costVote  = 80 * time.Microsecond // its signature, and the state machine
+	costVote  = 80 * time.Microsecond // its signature, and counting it
 	costBuild = 15 * time.Millisecond // whatever the cut
 
 	// These are the wall time for each transaction.

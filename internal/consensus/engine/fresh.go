@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
 	"tidewater.example/megablock/format"
@@ -70,13 +69,9 @@ func (r *repair) askFresh(ctx context.Context, validator int) {
 
 // isFresh checks the polka of a block, whose honest voters have checked the precommits in it.
 func (r *repair) isFresh(valid *wire.Valid) bool {
-	var block cmtproto.Block
-	if _, err := r.checkValid(valid); err != nil || block.Unmarshal(valid.Content) != nil {
-		return false
-	}
+	checked, err := r.checkValid(valid)
 	below := valid.Turn().Height - 1
-	commit, err := types.CommitFromProto(block.LastCommit)
-	return err == nil && r.signedSinceStart(below, func(validator int) bool { return r.at(below).precommitIn(commit, validator) != nil })
+	return err == nil && r.signedSinceStart(below, func(validator int) bool { return r.at(below).precommitIn(checked.held.LastCommit, validator) != nil })
 }
 
 // precommitIn returns a validator's precommit for the block of a commit, or nil.

@@ -13,9 +13,9 @@ const remembered = 8
 
 // A key is a validator's public key, which checks a recent signature only once.
 //
-// CometBFT checks each vote while consensus stands still, and each precommit again in
-// the next block. Given these keys it finds the work done, by the inbox and on all
-// cores. It gets the answers of the plain keys, whatever has been remembered.
+// A vote comes again in a polka, and a precommit in the next block, which is checked while consensus
+// stands still. With these keys the inbox has done that work beforehand, on all cores.
+// They give the answers of the plain keys, whatever has been remembered.
 type key struct {
 	crypto.PubKey
 

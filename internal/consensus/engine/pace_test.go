@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/internal/consensus/budget"
+	"tidewater.example/megablock/internal/consensus/tendermint"
 )
 
 func at(ms int) time.Time { return time.UnixMilli(int64(ms)) }
@@ -30,15 +31,15 @@ func TestDeadline(t *testing.T) {
 		pause
 		want time.Time
 	}{
-		"a height opens at its slot":               {pause{what: awaitSlot, paced: true}, slot},
-		"or at once, if its proposer is absent":    {pause{what: awaitSlot}, since},
-		"who is not waited for":                    {pause{what: awaitProposal, pointless: true}, since.Add(waits.Rest)},
-		"nor is the next, if absent too":           {pause{what: awaitPrecommits, pointless: true}, since.Add(waits.Rest)},
-		"the first who is present gets the slot":   {pause{what: awaitPrecommits, pointless: true, paced: true}, slot},
-		"and its time counts from there":           {pause{what: awaitProposal}, slot.Add(waits.Proposal)},
-		"prevotes have their time from a proposal": {pause{what: awaitPrevotes, proposed: proposed}, proposed.Add(waits.Prevotes)},
-		"and without one only two trips":           {pause{what: awaitPrevotes}, since.Add(2 * waits.Trip)},
-		"the next proposer waits for locks":        {pause{what: awaitPrecommits, pointless: true, collecting: true}, since.Add(waits.Precommits)},
+		"a height opens at its slot":               {pause{what: tendermint.ForSlot, paced: true}, slot},
+		"or at once, if its proposer is absent":    {pause{what: tendermint.ForSlot}, since},
+		"who is not waited for":                    {pause{what: tendermint.ForProposal, pointless: true}, since.Add(waits.Rest)},
+		"nor is the next, if absent too":           {pause{what: tendermint.ForPrecommits, pointless: true}, since.Add(waits.Rest)},
+		"the first who is present gets the slot":   {pause{what: tendermint.ForPrecommits, pointless: true, paced: true}, slot},
+		"and its time counts from there":           {pause{what: tendermint.ForProposal}, slot.Add(waits.Proposal)},
+		"prevotes have their time from a proposal": {pause{what: tendermint.ForPrevotes, proposed: proposed}, proposed.Add(waits.Prevotes)},
+		"and without one only two trips":           {pause{what: tendermint.ForPrevotes}, since.Add(2 * waits.Trip)},
+		"the next proposer waits for locks":        {pause{what: tendermint.ForPrecommits, pointless: true, collecting: true}, since.Add(waits.Precommits)},
 	} {
 		c.since, c.slot, c.budget = since, slot, waits
 		if got := c.deadline(); !got.Equal(c.want) {

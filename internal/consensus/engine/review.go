@@ -54,7 +54,7 @@ func (r *review) note(s showing) (complaint string) {
 
 // reviewProposer comes after each prevote.
 func (s *session) reviewProposer() {
-	turn := s.view().Turn
+	turn := s.turn
 	p, passed := s.inbox.proposal(turn)
 	if p == nil || passed {
 		return

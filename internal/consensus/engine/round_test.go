@@ -68,7 +68,7 @@ func TestAnAbandonedRoundIsLeftBeforeALateLock(t *testing.T) {
 // The others decide while this validator is still verifying. Its wait for precommits runs
 // out meanwhile, and must not take it to the next round, where it would forget the block.
 func TestATimeoutDoesNotOvertakeVotes(t *testing.T) {
-	for range 20 { // the state machine chooses among its queues at random
+	for range 20 { // in case that depends on the order in which goroutines run
 		onStage(t, 4, func(t *testing.T, s *stage) {
 			s.chain.work = 3 * firstWaits.Precommits
 			x := s.propose(0)
@@ -82,7 +82,7 @@ func TestATimeoutDoesNotOvertakeVotes(t *testing.T) {
 	}
 }
 
-// The state machine waits in round 0 for a block whose only polka here is of round 1.
+// It waits in round 0 for a block whose only polka here is of round 1.
 func TestADecidedBlockIsTakenFromALaterPolka(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		x := s.proposal(wire.Turn{Height: 1}, nil)
@@ -96,7 +96,7 @@ func TestADecidedBlockIsTakenFromALaterPolka(t *testing.T) {
 	})
 }
 
-// It held the block as its valid one, and the state machine forgot it with the round.
+// It holds the block only as its valid one, from an earlier round.
 func TestALateDecisionFindsTheValidBlock(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		x := s.proposal(wire.Turn{Height: 1}, nil)

@@ -433,7 +433,7 @@ func TestJunkInEvidenceCostsLittleMoreThanItsSize(t *testing.T) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	began := time.Now()
-	err := r.checkBlock(1, format.Hash{}, content)
+	_, err := r.checkContent(1, wire.FromBlockID(types.BlockID{PartSetHeader: partsOf(content)}), content)
 	took := time.Since(began)
 	runtime.ReadMemStats(&after)
 	if spent := after.TotalAlloc - before.TotalAlloc; err == nil || spent > 8*wire.MaxBlockBytes {

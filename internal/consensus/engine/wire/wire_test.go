@@ -45,7 +45,7 @@ func fuzz[T interface{ Append([]byte) []byte }](f *testing.F, seed T, parse func
 	})
 }
 
-// The state machine takes for granted that what it is given is well formed.
+// The engine takes for granted that what it is given is well formed.
 func checkVote(t *testing.T, s signer.Statement) {
 	translated := ToVote(s)
 	translated.ValidatorAddress = make([]byte, 20)

@@ -1,0 +1,127 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtversion "github.com/cometbft/cometbft/proto/tendermint/version"
+	"github.com/cometbft/cometbft/types"
+	cmttime "github.com/cometbft/cometbft/types/time"
+	"github.com/cometbft/cometbft/version"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/consensus/certificate/comet"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/consensus/tendermint"
+)
+
+// This file puts a manifest into a CometBFT block, and checks that others have done so. Clients and
+// remote signers know that format, so a header has every field as a CometBFT node would fill it in.
+
+// A parent is all that a new block takes from the one below it. At the genesis it has only a time and an empty commit.
+type parent struct {
+	height  format.Height
+	time    time.Time
+	commit  *types.Commit // which names the block
+	root    []byte
+	results []byte
+}
+
+// parentOf takes a verified certificate, or nil for the genesis. The error is [certificate.ErrUnknownRoster] if the book
+// now gives its height other validators than those who signed it.
+func (all *rosters) parentOf(c *certificate.Certificate) (parent, error) {
+	if c == nil {
+		return parent{time: all.genesis.Time.UTC(), commit: new(types.Commit)}, nil
+	}
+	d, err := comet.Decode(c.Bytes)
+	if err != nil {
+		return parent{}, err
+	}
+	if !bytes.Equal(d.ValidatorsHash, all.at(c.Height).Hash) {
+		return parent{}, certificate.ErrUnknownRoster
+	}
+	return parent{c.Height, d.Time, d.Commit, c.Manifest.Root[:], oneEmptyResult}, nil
+}
+
+// oneEmptyResult is the hash of the results of a block's one transaction, the manifest.
+var oneEmptyResult = types.NewResults([]*abci.ExecTxResult{{}}).Hash()
+
+// parametersHash is that of CometBFT's limits on a block, which bind nothing here. They leave it the room that it would reserve.
+func (all *rosters) parametersHash() []byte {
+	parameters := types.DefaultConsensusParams()
+	parameters.Block.MaxBytes = max(wire.MaxBlockBytes, types.MaxOverheadForBlock+types.MaxHeaderBytes+types.MaxCommitBytes(all.size()))
+	return parameters.Hash()
+}
+
+// makeBlock takes precommits for the parent, by the seats of its roster. The block's time is their weighted median.
+func (all *rosters) makeBlock(below parent, manifest []byte, commit *types.Commit, builder types.Address) *types.Block {
+	at := below.time
+	if below.height > 0 {
+		var times []*cmttime.WeightedTime
+		var total int64
+		r := all.at(below.height)
+		for _, validator := range r.Index {
+			if precommit := r.precommitIn(commit, validator); precommit != nil {
+				times, total = append(times, cmttime.NewWeightedTime(precommit.Timestamp, r.power(validator))), total+r.power(validator)
+			}
+		}
+		at = cmttime.WeightedMedian(times, total)
+	}
+	height := below.height + 1
+	block := types.MakeBlock(int64(height), types.Txs{manifest}, commit, nil)
+	block.Populate(cmtversion.Consensus{Block: version.BlockProtocol}, all.chainID, at, below.commit.BlockID,
+		all.at(height).Hash, all.at(height+1).Hash, all.parametersHash(), below.root, below.results, builder)
+	return block
+}
+
+// checkHeader fails unless a block that has passed [rosters.checkBlock] is what some validator could have made on a parent.
+func (all *rosters) checkHeader(below parent, block *types.Block) error {
+	switch {
+	case len(block.Txs) != 1:
+		return errors.New("a block without a manifest")
+	case !all.at(below.height + 1).Validators.HasAddress(block.ProposerAddress):
+		return errors.New("a block that names no validator as its builder")
+	case below.height == 0 && len(block.LastCommit.Signatures) > 0:
+		return errors.New("a first block with precommits")
+	case below.height > 0 && !block.Time.After(below.time):
+		return errors.New("a block that is no later than its parent")
+	}
+	if below.height > 0 { // All its precommits count toward its time, so a quorum of good ones is not enough.
+		if err := all.at(below.height).checking.VerifyCommit(all.chainID, below.commit.BlockID, int64(below.height), block.LastCommit); err != nil {
+			return err
+		}
+	}
+	if !block.HashesTo(all.makeBlock(below, block.Txs[0], block.LastCommit, block.ProposerAddress).Hash()) {
+		return errors.New("a header that does not follow from its parent and its precommits")
+	}
+	return nil
+}
+
+// emptyCommit returns one for a block at a turn of this roster, in which every seat is absent.
+func (r *roster) emptyCommit(turn wire.Turn, block signer.Block) *types.Commit {
+	absent := slices.Repeat([]types.CommitSig{types.NewCommitSigAbsent()}, len(r.Index))
+	return &types.Commit{Height: int64(turn.Height), Round: int32(turn.Round), BlockID: wire.ToBlockID(block), Signatures: absent}
+}
+
+// fill returns a copy of a commit of this roster, with the counted precommits that it lacks. It has no room for those for another block.
+func (r *roster) fill(commit *types.Commit, votes *tendermint.Votes) *types.Commit {
+	full := &types.Commit{Height: commit.Height, Round: commit.Round, BlockID: commit.BlockID, Signatures: slices.Clone(commit.Signatures)}
+	block := wire.FromBlockID(commit.BlockID)
+	for seat, validator := range r.Index[:min(len(r.Index), len(full.Signatures))] {
+		vote, voted := votes.Of(validator, int(commit.Round), signer.Precommit)
+		if voted && full.Signatures[seat].BlockIDFlag == types.BlockIDFlagAbsent && (vote.Block == block || vote.Block.IsNil()) {
+			full.Signatures[seat] = r.cometVote(validator, vote).CommitSig()
+		}
+	}
+	return full
+}
+
+// certify returns the certificate of a block, given a quorum's precommits for it.
+func certify(block *types.Block, commit *types.Commit) (*certificate.Certificate, error) {
+	return certificate.Parse(comet.Decision{SignedHeader: types.SignedHeader{Header: &block.Header, Commit: commit}, Manifest: block.Txs[0]}.Encode())
+}
