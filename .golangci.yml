@@ -58,7 +58,7 @@ linters:
           deny:
             - {pkg: tidewater.example/megablock/internal/execute$, desc: what they share with the executor is in order}
         pure:
-          files: ["**/internal/rules/**", "**/internal/consensus/budget/**", "**/internal/consensus/tendermint/**", "**/internal/consensus/engine/rotation/**", "**/format/**", "!$test"]
+          files: ["**/internal/rules/**", "**/internal/consensus/budget/**", "**/internal/consensus/tendermint/**", "**/internal/consensus/rejoin/**", "**/internal/consensus/power/**", "**/internal/consensus/engine/rotation/**", "**/format/**", "!$test"]
           deny:
             - {pkg: tidewater.example/megablock/internal/execute, desc: pure packages sit below the shell}
             - {pkg: tidewater.example/megablock/internal/mesh, desc: pure packages do no I/O}

@@ -192,10 +192,10 @@ inline voteIn(me, r) {
 	fi
 }
 
-/* ---- Recovery: restore.go ---- */
+/* ---- Recovery: package rejoin ---- */
 
 /*
- * voter.resume. The first answers show at least the rounds that the whole validators had
+ * Machine.resume. The first answers show at least the rounds that the whole validators had
  * reached at the loss. Later ones, and the traitor's, can only show more. So the loss and the
  * answers are one step here, and the adversary chooses any first round that they may lead to.
  * That includes one to which a remote signer's refusals raise the bar: the key sends nothing,
@@ -203,7 +203,7 @@ inline voteIn(me, r) {
  */
 #define shown(j) (UNHEARD >> (j) & 1 -> 0 : v[j].furthest)
 #define mayResumeAt(r) (losses < LOSSES && ((r) >= max(1, roundOf(max(shown(0), shown(1)))) + 2 || isSecondHeight(r)))
-#define isSecondHeight(r) (isFirst((r) - 1) && shown(0) == 0 && shown(1) == 0) /* barsAfter bars its first round */
+#define isSecondHeight(r) (isFirst((r) - 1) && shown(0) == 0 && shown(1) == 0) /* BarsAfter bars its first round */
 
 inline loseAndResume(me, r) {
 	printf("%d loses its record, and bars the rounds below %d\n", me, r);
@@ -233,7 +233,7 @@ inline loseAndResume(me, r) {
 #endif
 }
 
-/* voter.relock. A second answer counts once its sender can sign no more in the barred rounds. */
+/* rejoin.relock. A second answer counts once its sender can sign no more in the barred rounds. */
 #define mayHear(me, peer) (v[me].recovering && !(v[me].heard >> (peer) & 1) && \
 	v[peer].furthest >= at(v[me].firstRound - 1, PRECOMMIT))
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/rejoin"
 	"tidewater.example/megablock/internal/consensus/signer"
 )
 
@@ -29,7 +30,7 @@ func TestADeputysHeightTakesNoLongerThanAnother(t *testing.T) {
 
 // A key that has lost its record may be the only one to have entered the height above the open one.
 func TestWhatAKeySignsUnaidedLiesWithinTheLeastBar(t *testing.T) {
-	least := signer.Record{BarredRounds: [2]int{barsAfter(0)[1]}}
+	least := signer.Record{BarredRounds: [2]int{rejoin.BarsAfter(0)[1]}}
 	pass := func(s *stage, round int) {
 		turn := wire.Turn{Height: 1, Round: round}
 		s.deliver(s.proposers.of(turn), wire.PassTopic, turn.Append(nil))
@@ -69,7 +70,7 @@ func TestOpeningsDoNotMakeAKeyThatIsAheadPrecommit(t *testing.T) {
 		s.deliver(s.proposers.of(first), wire.PassTopic, first.Append(nil))
 		block := s.propose(1).Block
 		s.pass(time.Second)
-		opening := signer.Statement{Position: signer.Position{Height: 1, Round: barsAfter(0)[1], Step: signer.Precommit}}
+		opening := signer.Statement{Position: signer.Position{Height: 1, Round: rejoin.BarsAfter(0)[1], Step: signer.Precommit}}
 		for _, validator := range []int{4, 5, 6} {
 			s.deliver(validator, wire.VoteTopic, resign(s.roster(), validator, opening).Append(nil))
 		}

@@ -14,10 +14,10 @@ import (
 func (g *greeting) mayEndEra() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.waited-slices.Max(g.joined) >= g.patience && g.surely(func() bool {
+	return g.sinceLastJoined() >= g.patience && g.surely(func() bool {
 		ending := g.inForce()
 		return ending != g.roster() && ending.hidesNoQuorum(func(i int) bool {
-			return i == g.self || g.answered[i] && g.speaksIn(ending, i) && slices.Contains(g.machine[i].Keys, ending.members[i].NodeKey)
+			return i == g.self || g.peers[i].answered && g.speaksIn(ending, i) && slices.Contains(g.peers[i].machine.Keys, ending.members[i].NodeKey)
 		})
 	})
 }

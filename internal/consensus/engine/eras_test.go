@@ -15,6 +15,7 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/rejoin"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -149,14 +150,14 @@ func wipeBesideAnOldMachine(t *testing.T, prepare func(a *arena, victim *seat), 
 }
 
 func TestAWipedValidatorFixesNoAbstentionWhileItMayLackACharter(t *testing.T) {
-	wipeBesideAnOldMachine(t, (*arena).loseLinks, awaitsRosters)
+	wipeBesideAnOldMachine(t, (*arena).loseLinks, rejoin.AwaitsRosters)
 }
 
 func TestNoRecoveryBeginsWhileTheValidatorMayLackACharter(t *testing.T) {
 	wipeBesideAnOldMachine(t, func(a *arena, s *seat) {
 		a.loseLinks(s)
 		check(a.t, signer.Recover(s.fs, "signer", nil))
-	}, awaitsRosters)
+	}, rejoin.AwaitsRosters)
 }
 
 func TestAnOldMachineEndsNoRecovery(t *testing.T) {

@@ -124,13 +124,12 @@ func (e *evidence) save(offence Equivocation) error {
 func (e *evidence) hear(validator int, s signer.Statement) signer.Statement {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	heard := e.heard[validator]
-	for i := len(heard) - 1; i >= 0; i-- {
-		if heard[i].Position == s.Position {
-			return heard[i]
+	for _, first := range slices.Backward(e.heard[validator]) {
+		if first.Position == s.Position {
+			return first
 		}
 	}
-	e.heard[validator] = appendBounded(heard, s, maxHeard)
+	e.heard[validator] = appendBounded(e.heard[validator], s, maxHeard)
 	return s
 }
 

@@ -9,7 +9,9 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/rejoin"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -60,7 +62,7 @@ func (f *fenceRequests) next(m *format.Manifest, slots int) (_ format.Fence, fou
 // withRequest returns the time of a precommit for a block, in the same millisecond.
 func (e *Engine) withRequest(at time.Time, block *types.Block) time.Time {
 	m, err := format.ParseManifest(block.Txs[0])
-	if err != nil || !e.hasFormat4(m.Height) {
+	if err != nil || !e.hasFormat(genesis.Format4, m.Height) {
 		return at
 	}
 	at = at.Truncate(time.Millisecond)
@@ -73,7 +75,7 @@ func (e *Engine) withRequest(at time.Time, block *types.Block) time.Time {
 // fencesAbove returns those of a block that stands on a manifest, which is nil at the genesis, and holds precommits for it.
 // A request counts if a blocking share carries it, of which some is honest.
 func (all *rosters) fencesAbove(below *format.Manifest, commit *types.Commit) format.Fences {
-	if below == nil || !all.hasFormat4(below.Height) {
+	if below == nil || !all.hasFormat(genesis.Format4, below.Height) {
 		return nil
 	}
 	r, fences, carried := all.at(below.Height), below.Fences, map[int]int64{}
@@ -106,25 +108,6 @@ type fencing struct {
 	// Owed, unless it is zero, says that the key signs although the chain has yet to give it a fence above this height.
 	// That is so after a recovery, since the chain had halted without the key. Until then only its stint guards it.
 	Owed format.Height
-}
-
-// awaitFence takes a height above which the key has not signed, and returns one above which it may sign without a memo.
-// Under format 4 it asks for a fence until the chain has one.
-//
-// The fence must lie one height further, and so above all that a machine which still owes its own would pass over.
-func (v *voter) awaitFence(blindThrough format.Height) (through format.Height, ready bool) {
-	e := v.engine
-	if !e.hasFormat4(e.Newest()) {
-		return blindThrough, true
-	}
-	fence := e.newestFences().Of(v.self)
-	if v.wanted = blindThrough + 1; fence.Height <= v.wanted || fence.Mark != 0 {
-		v.wanted = max(v.wanted, fence.Height)
-		return 0, false
-	}
-	v.fencedIn = v.stint.get()
-	v.setFencing(fencing{Known: e.Newest()})
-	return v.fencing.Known, true
 }
 
 func (v *voter) setFencing(f fencing) {
@@ -167,12 +150,12 @@ func (v *voter) dropMemo() {
 func markOf(stint uint64) int { return 1 + int(stint%format.MaxFenceMark) }
 
 // askForFence tells every validator, once in a [repairTick], which fence the key waits for or owes.
-func (v *voter) askForFence(now time.Time) {
-	e, request := v.engine, wire.FenceRequest{Above: v.wanted}
-	if v.wanted == 0 {
+func (v *voter) askForFence(wanted format.Height, now time.Time) {
+	e, request := v.engine, wire.FenceRequest{Above: wanted}
+	if wanted == 0 {
 		request = wire.FenceRequest{Above: v.fencing.Owed, Mark: markOf(v.notedStint.Number)}
 	}
-	if newest := e.Newest(); request.Above == 0 || newest+requestLife < request.Above || !e.hasFormat4(newest) || now.Sub(v.asked) < repairTick {
+	if newest := e.Newest(); request.Above == 0 || newest+requestLife < request.Above || !e.hasFormat(genesis.Format4, newest) || now.Sub(v.asked) < repairTick {
 		return
 	}
 	v.asked = now
@@ -201,7 +184,7 @@ func (v *voter) remembers(validator int) bool {
 	}
 	kept, reliedOn := v.lastKeptBy(validator)
 	fence := v.engine.newestFences().Of(validator)
-	return !reliedOn || fence.Mark != 0 || fence.Height <= max(owed-blindHeights, kept)+1
+	return !reliedOn || fence.Mark != 0 || fence.Height <= max(owed-rejoin.BlindHeights, kept)+1
 }
 
 // forgetful names the validators that may have lost the stint, if the rest are too few for every quorum to know of it.

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/rejoin"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -236,7 +237,7 @@ func TestAWipedValidatorDoesNotVouchForItself(t *testing.T) {
 	c.start(c.all()...)
 	c.advance(2, c.all()...)
 	c.stop(laggard)
-	c.advance(2+2*blindHeights, ahead, liar, wiped)
+	c.advance(2+2*rejoin.BlindHeights, ahead, liar, wiped)
 	c.stop(ahead, liar, wiped)
 	signedThrough := c.nodes[wiped].Status().LastSigned
 

@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/consensus/rejoin"
 )
 
 // ownKeys are the two keys that some era gives this validator.
@@ -72,7 +73,7 @@ func (v *voter) hasKeysAbove(tip format.Height) bool {
 	has := func(height format.Height) bool {
 		return v.keysAt(height).address == v.engine.at(height).members[v.self].ConsensusKey
 	}
-	return has(tip+1) || has(tip+blindHeights)
+	return has(tip+1) || has(tip+rejoin.BlindHeights)
 }
 
 // LacksKeys reports whether this node has a slot for which another machine may be signing. It does not block.

@@ -24,6 +24,7 @@ import (
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/consensus/certificate/comet"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/rejoin"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -229,7 +230,7 @@ func TestARoundJustUnderTheLimitDoesNotBarTheNextRecovery(t *testing.T) {
 			a.seats[i].fs = vfs.NewMem()
 			check(t, signer.Recover(a.seats[i].fs, "signer", nil))
 		}
-		open := wire.Turn{Height: a.seats[0].Newest() + 1, Round: maxRoundLead}
+		open := wire.Turn{Height: a.seats[0].Newest() + 1, Round: rejoin.MaxRoundLead}
 		traitor.vote(open, signer.Precommit, signer.Block{}, 0, 1)
 
 		// The second hears the traitor's answer late.

@@ -1,0 +1,91 @@
+package rejoin
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/consensus/signer"
+)
+
+// started returns the facts of validator 0 of four, which has heard nobody, at height 10.
+func started(record signer.Record) *Facts {
+	var roster genesis.Roster
+	for i := range 4 {
+		roster = append(roster, genesis.Validator{Name: fmt.Sprint("v", i), Power: 1})
+	}
+	return &Facts{Record: &record, Newest: 10, Open: roster, Ahead: roster, KnowsRosters: true, Peers: make([]Peer, 4), Settled: Unsettled, HasFences: true}
+}
+
+// hear has some validators answer about the open height, after they have precommitted in a round.
+func (f *Facts) hear(round int, validators ...int) {
+	at := signer.Position{Height: f.Newest + 1, Round: round, Step: signer.Precommit}
+	for _, validator := range validators {
+		f.Peers[validator] = Peer{Answered: true, Shown: at, Furthest: at, Led: round}
+	}
+}
+
+// expect takes a step, and compares all but its words.
+func (m *Machine) expect(t *testing.T, f *Facts, want Step) {
+	t.Helper()
+	got := m.Next(f, time.Time{})
+	if got.State != want.State || got.Action != want.Action || got.Wanted != want.Wanted || !slices.Equal(got.Awaited, want.Awaited) ||
+		want.Action != Wait && (got.Height != want.Height || got.Bars != want.Bars || got.Fenced != want.Fenced) {
+		t.Fatalf("got %+v, want %+v", got, want)
+	}
+}
+
+func TestALostRecordSitsOutUntilTheChainHasItsFence(t *testing.T) {
+	m, f := new(Machine), started(signer.Record{Lost: true})
+	m.expect(t, f, Step{State: Asking})
+	f.Bounded, f.KnowsRosters = true, false
+	m.expect(t, f, Step{State: Asking})
+	f.KnowsRosters = true
+	m.expect(t, f, Step{State: SittingOut, Wanted: 13})
+	f.Newest, f.Fence = 20, format.Fence{Height: 13}
+	m.expect(t, f, Step{State: SittingOut, Wanted: 13})
+	f.Fence = format.Fence{Height: 15, Mark: 7} // for which another machine had asked
+	m.expect(t, f, Step{State: SittingOut, Wanted: 15})
+	f.Fence = format.Fence{Height: 16}
+	m.expect(t, f, Step{State: SittingOut, Action: Abstain, Height: 20, Fenced: true})
+	f.Record, f.Permitted = &signer.Record{Abstain: 20}, true
+	m.expect(t, f, Step{State: Voting})
+}
+
+func TestBeforeFormat4ALostRecordAbstainsForTwoHeights(t *testing.T) {
+	f := started(signer.Record{Lost: true})
+	f.Bounded, f.HasFences = true, false
+	new(Machine).expect(t, f, Step{State: SittingOut, Action: Abstain, Height: 12})
+}
+
+func TestAnOperatorsRecoveryHearsAllThatAreNotGoneTwice(t *testing.T) {
+	m, f := new(Machine), started(signer.Record{Lost: true, Recovering: true, Gone: []int{3}})
+	f.hear(2, 1)
+	m.expect(t, f, Step{State: Recovering})
+	f.hear(3, 2)
+	m.expect(t, f, Step{State: Recovering, Action: Resume, Height: 11, Bars: [2]int{5, 1}, Wanted: 13})
+
+	f.Record = &signer.Record{Recovering: true, Gone: []int{3}, Abstain: 10, BarredRounds: [2]int{5, 1}}
+	f.hear(4, 1, 2)
+	m.expect(t, f, Step{State: Recovering}) // Its opening is yet to be signed.
+	f.hear(5, 0)
+	f.hear(3, 2)
+	m.expect(t, f, Step{State: Recovering})
+	f.hear(4, 2)
+	m.expect(t, f, Step{State: Recovering, Action: Relock, Height: 11})
+	f.Newest++
+	m.expect(t, f, Step{State: Recovering, Action: Forgo, Height: 11})
+}
+
+func TestARebootRecoversByItselfOnlyOnTheWordOfFiveSixths(t *testing.T) {
+	m, f := new(Machine), started(signer.Record{})
+	f.hear(0, 1, 2)
+	f.WaitedOut = true
+	m.expect(t, f, Step{State: Asking, Awaited: []string{"v3"}})
+	f.hear(1, 3)
+	f.AllTestified, f.EnoughTestified = true, true
+	m.expect(t, f, Step{State: Recovering, Action: ResumeUnattended, Height: 11, Bars: [2]int{3, 1}})
+}
