@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"tidewater.example/megablock/genesis"
@@ -25,4 +26,22 @@ func TestAClientFollowsALaterFormatUnlessAnAdditionBindsIt(t *testing.T) {
 			t.Errorf("a node says %v", err)
 		}
 	}
+}
+
+func TestAReadEndsAtOnceIfTheClientMustBeUpgraded(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	d := newDynastyOf4()
+	d.additions = genesis.Additions{{Tag: 1001, Value: []byte{1}}}
+	d.amend(200, 2)
+	g := *d.Genesis()
+	g.Validators = slices.Clone(g.Validators)
+	for i := range g.Validators {
+		g.Validators[i].API = chronicler{dynasty: d}.serve(t)
+	}
+	client := must.Get(New(Config{Genesis: &g, Dir: t.TempDir()}))
+	defer client.Close()
+	if _, err := client.Roots(t.Context(), ReadOptions{}); !errors.Is(err, ErrUpgradeNeeded) || errors.Is(err, ErrGaveUp) {
+		t.Errorf("got %v", err)
+	}
+	ts.Concludes(t, "^UpgradeNeeded: this program must be upgraded", &g, 0, ts.Question{"roots", 0, 3000})
 }

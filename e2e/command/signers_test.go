@@ -105,3 +105,18 @@ func TestALegSpendsWhatAnEarlierOneReturned(t *testing.T) {
 	Run(t, command("index --once")...)
 	WantText(t, Run(t, command("statement @bob")...), "12.493594")
 }
+
+// The bundle is the one that docs/reference/applications.md shows.
+func TestOneBundleOpensADealAndFundsItByItsSerialNumber(t *testing.T) {
+	n := NewNetworkOf(t, BuiltIn("ledger", "escrow"), 1)
+	Start(n.Nodes...)
+	AwaitReady(n.Nodes...)
+	n.AwaitCharter((*genesis.Charter).Adopted)
+	home := n.Nodes[0].Home
+	Check(t, keyfile.Save(home.AccountKeyFile("alice"), Alice))
+	command := func(line string) []string { return append(strings.Fields(line), "--home", string(home)) }
+	const bundle = "tx --from alice escrow open 7000 @alice @alice 600 0, ledger withdraw USD 5, escrow fund @alice 7000 @alice @alice all"
+	RunFailing(t, "whose serial number is 1", command(bundle)...)
+	Run(t, command(bundle+" %0.0")...)
+	WantText(t, strings.Join(strings.Fields(Run(t, command("query escrow deal @alice 7000")...)), " "), " 0 5 1 ")
+}

@@ -1,5 +1,5 @@
 // Where a request goes, and when it goes somewhere else too.
-import { Refused, Unanswered, wellFormed } from "../errors.js";
+import { Refused, Unanswered, UpgradeNeeded, wellFormed } from "../errors.js";
 import { powerOf, type Validator } from "../format/genesis.js";
 import { ErrorCode } from "../gen/megablock/api/v1/error_pb.js";
 import type { Verifier } from "../verify/verifier.js";
@@ -166,6 +166,9 @@ export class Router {
           end(() => resolve(value));
         }, (error: unknown) => {
           if (over.signal.aborted) return;
+          for (let cause = error; cause instanceof Error; cause = cause.cause) {
+            if (cause instanceof UpgradeNeeded) return fail(cause); // That is proven, so no other node can do better.
+          }
           const failure = (last = explain(error));
           busy.delete(node);
           failures.set(node, failure);
