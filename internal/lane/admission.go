@@ -20,10 +20,10 @@ type submission struct {
 }
 
 // check fills in the verdicts of transactions that no batch may hold, and returns the hints of each.
-// Submissions get half the workers' cores, so a flood of bad ones cannot stop the lanes. One caller can use them all.
+// Submissions get half the cores, so a flood of bad ones cannot stop the lanes. One caller can use them all.
 func (l *Lanes) check(ctx context.Context, txs []*format.Tx, verdicts []error) [][]signature.Hint {
 	hints := make([][]signature.Hint, len(txs))
-	parts := (len(txs) + groupTxs - 1) / groupTxs
+	parts := min((len(txs)+groupTxs-1)/groupTxs, cap(l.admitters))
 	checkPart := func(i int) {
 		from, to := i*len(txs)/parts, (i+1)*len(txs)/parts
 		copy(hints[from:to], l.checkGroup(ctx, txs[from:to], verdicts[from:to]))
@@ -78,7 +78,7 @@ func (l *Lanes) takeSubmissions(own *submission) []*submission {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	group := []*submission{own}
-	for txs := len(own.txs); txs < groupTxs && len(l.submissions) > 0; txs += len(group[len(group)-1].txs) {
+	for txs := len(own.txs); txs < laneGroupTxs && len(l.submissions) > 0; txs += len(group[len(group)-1].txs) {
 		group = append(group, shift(&l.submissions))
 	}
 	return group

@@ -9,13 +9,16 @@ import (
 )
 
 const (
-	// maxChecking bounds the submissions that wait for their signature check, and
-	// so how long a verdict takes: a fifth of a second on two cores, at worst.
+	// maxChecking bounds the submissions that wait for their signature check, and so how long
+	// a verdict takes: a fifth of a second on two cores, at worst. A greater capacity raises it.
 	maxChecking = 16384 * txWeight
-	// batchWeight is where a batch ends, so that a burst is verified on several cores.
-	batchWeight = groupTxs * txWeight
+	// batchWeight is where a batch ends, so that a burst is verified on several cores. A lane holds
+	// [maxUnordered] of them, which must last for over a second at the rate of the busiest gateway.
+	batchWeight = laneGroupTxs * txWeight
 	// handOffWeight is how much goes to one other lane at a time.
 	handOffWeight = 64 * txWeight
+	// checkingPart is the part of all lanes' credit that it is then.
+	checkingPart = 12
 	// takerWait is how long a hand-off may wait for its taker's next batch.
 	takerWait = spread / 2
 	// burst is for how long a lane can save up its share.
@@ -77,7 +80,7 @@ func newIntake(limits limits) *intake {
 // weight of our lane and of the others. Each is checking until admit.
 func (in *intake) reserve(txs []*format.Tx, own, others int) []*format.Tx {
 	credit := in.credit(others) - own - in.waiting
-	txs, _ = split(txs, min(credit, maxChecking)-in.checking)
+	txs, _ = split(txs, min(credit, max(maxChecking, in.limits.total/checkingPart))-in.checking)
 	txs = in.withinPeersRoom(txs, own)
 	in.checking += weighAll(txs)
 	return txs
@@ -178,6 +181,12 @@ func (in *intake) admit(txs []*format.Tx, faults []error, mayHandOff bool, hints
 		in.bound = append(in.bound, added...)
 	}
 	return added
+}
+
+// adopt admits transactions that are checked already, to our own lane.
+func (in *intake) adopt(txs []*format.Tx) (added []*format.Tx) {
+	in.checking += weighAll(txs)
+	return in.admit(txs, make([]error, len(txs)), false)
 }
 
 // divide binds the fresh transactions to our lane as far as its share goes, and

@@ -9,10 +9,12 @@ import (
 
 type metrics struct {
 	admitted, overloaded, refused prometheus.Counter
+	rescued                       prometheus.Counter
 	handedOff, signatures         prometheus.Counter
 	invalid, overCredit, resent   prometheus.Counter
 	fetchedBytes, servedBytes     prometheus.Counter
 	overShare                     prometheus.Counter
+	speed, capacity               prometheus.Gauge
 	unordered, tardy              prometheus.Gauge
 	verifierFaults                prometheus.Counter
 	verifySeconds                 prometheus.Histogram
@@ -33,6 +35,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		overShare:      verdicts.WithLabelValues("over_share"),
 		refused:        verdicts.WithLabelValues("refused"),
 		handedOff:      counter("handed_off_total", "Transactions handed to other lanes."),
+		rescued:        counter("rescued_total", "Transactions copied to our lane from behind a flood in another."),
 		signatures:     counter("signatures_total", "Signatures verified."),
 		verifierFaults: counter("verifier_faults_total", "Times that the library has overruled the vector verifier."),
 		invalid:        counter("invalid_batches_total", "Batches that were malformed or held a bad transaction."),
@@ -40,6 +43,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		resent:         counter("resent_batches_total", "Our batches sent again to a peer that may have lost them."),
 		fetchedBytes:   counter("fetched_bytes_total", "Bytes fetched from peers."),
 		servedBytes:    counter("served_bytes_total", "Bytes that peers fetched from us."),
+		speed: factory.NewGauge(prometheus.GaugeOpts{
+			Name: prefix + "speed", Help: "Transactions a second that this node reckons that it can carry.",
+		}),
+		capacity: factory.NewGauge(prometheus.GaugeOpts{
+			Name: prefix + "capacity", Help: "Transactions a second for which lanes and cuts are sized.",
+		}),
 		tardy: factory.NewGauge(prometheus.GaugeOpts{
 			Name: prefix + "tardy", Help: "Lanes that had kept batches from a quorum at our last cut.",
 		}),

@@ -218,10 +218,9 @@ func TestWhatIsAdmittedSettlesSoonWhileANeededVoterIsStarved(t *testing.T) {
 }
 
 // As in workloads/rush-traitor.json, one validator passes its door by, and takes all that it has credit for. Neither
-// that credit nor the lane knows applications, so whoever else enters there waits behind the flood. A refusal would send them elsewhere.
+// that credit nor the lane knows applications, so whoever else enters there would wait behind the flood.
 func TestAValidatorThatFloodsItsLaneDelaysNoOtherApplication(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	bug := knownbug.Expect(t, "a validator that floods its own lane delays other applications' users")
 	const flooder, steps, limit = 3, 200, 800 * time.Millisecond
 	r := runRush(t, 4, rushSpeed, steps*rushStep, func(r *rush) {
 		for honest := range flooder {
@@ -237,6 +236,6 @@ func TestAValidatorThatFloodsItsLaneDelaysNoOtherApplication(t *testing.T) {
 		}
 	}
 	if wait := r.longest[route{flooder, "ledger"}]; wait > limit {
-		bug.Errorf("a payment that the flooder has admitted waits %v, and one elsewhere %v", wait, r.longest[route{0, "ledger"}])
+		t.Errorf("a payment that the flooder has admitted waits %v, and one elsewhere %v", wait, r.longest[route{0, "ledger"}])
 	}
 }

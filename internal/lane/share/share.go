@@ -113,6 +113,9 @@ func NewDoor(speed int, charter *genesis.Charter) *Door {
 	return d
 }
 
+// SetSpeed changes the weight a second that the node can carry.
+func (d *Door) SetSpeed(speed int) { d.speed = float64(speed) }
+
 // Follow takes the applications and their shares from a charter.
 func (d *Door) Follow(charter *genesis.Charter) {
 	if charter == d.charter {

@@ -50,7 +50,9 @@ type Config struct {
 	RulesFrom format.Height `toml:"rules_from,omitempty" comment:"After an upgrade that changed their results, the first height that this version of the built-in applications ran."`
 	// StateMemory changes no result. See journal/decisions/pages.md.
 	StateMemory uint32 `toml:"state_memory_mib,omitempty" comment:"How many MiB of its state each application on the kit keeps in memory. The rest stays on disk. 0 means 384."`
-	Capacity    int    `toml:"capacity" comment:"The transactions a second that the network's validators can verify and execute. It sizes the lanes and the cuts, so all should set about the same. 0 means the default, which suits four cores."`
+	// Capacity is zero by default, since the lanes then grow with the chain's rate. Set it only to hold them
+	// down, as for thin links. See journal/decisions/measured-speed.md.
+	Capacity int `toml:"capacity" comment:"0 sizes the lanes and the cuts by the rate that the chain has had. A number fixes them, in transactions a second, and all validators should then set about the same."`
 	// VectorSignatures changes no verdict. It is empty by default, since the fastest way takes as little as
 	// a sixth of the library's time. Set it only if the verifier has raised its alarm, or to compare. See journal/decisions/vector-verifier.md.
 	VectorSignatures string `toml:"vector_signatures,omitempty" comment:"Empty checks signatures in the fastest way that the processor has. 'avx2' leaves out AVX-512, and 'off' uses only the library."`

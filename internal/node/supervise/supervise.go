@@ -23,6 +23,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"gopkg.in/natefinch/lumberjack.v2"
+
+	"tidewater.example/megablock/internal/base/cputime"
 )
 
 const (
@@ -62,7 +64,8 @@ type Process struct {
 	// ReprieveFile, if the child has made it by then, gives it [Reprieve] more.
 	ReprieveFile string
 
-	own bool // the command once named this process's own program, as by a link that has changed since
+	own     bool      // the command once named this process's own program, as by a link that has changed since
+	running *sync.Map // unless nil, it lists its ID there while it runs
 }
 
 // Run runs the process once. When ctx ends it stops the process and returns
@@ -126,6 +129,10 @@ func (p Process) run(ctx context.Context, output *lumberjack.Logger) (stopped bo
 	signalGroup := func(s syscall.Signal) { _ = syscall.Kill(-cmd.Process.Pid, s) }
 	defer signalGroup(syscall.SIGKILL) // whatever the child started
 
+	if p.running != nil {
+		p.running.Store(cmd.Process.Pid, true)
+		defer p.running.Delete(cmd.Process.Pid)
+	}
 	if p.PIDFile != "" {
 		if err := WritePID(p.PIDFile, cmd.Process.Pid); err != nil {
 			signalGroup(syscall.SIGKILL)
@@ -171,6 +178,7 @@ type Supervisor struct {
 	restarts *prometheus.CounterVec
 	retired  atomic.Bool
 	started  sync.Map // by name, the time of the last start
+	running  sync.Map // the IDs of its processes
 }
 
 // New returns a Supervisor. The registerer may be nil.
@@ -194,6 +202,15 @@ func (s *Supervisor) Started(name string) time.Time {
 	return started
 }
 
+// ProcessorTime returns what this process and those that it keeps have used, the latter since their last start.
+func (s *Supervisor) ProcessorTime() time.Duration {
+	used := cputime.OfProcess(os.Getpid())
+	for pid := range s.running.Range {
+		used += cputime.OfProcess(pid.(int))
+	}
+	return used
+}
+
 // Keep runs the process until ctx ends, restarting it whenever it dies. It
 // never gives up: an application's failure must not end the node, and mending
 // the program on disk is then all that recovery takes. It returns how the last
@@ -203,7 +220,7 @@ func (s *Supervisor) Keep(ctx context.Context, p Process) error {
 	defer output.Close()
 	restarts := s.restarts.WithLabelValues(p.Name)
 
-	p.own = p.isOwnProgram()
+	p.own, p.running = p.isOwnProgram(), &s.running
 	var wait time.Duration
 	for {
 		started := time.Now()
