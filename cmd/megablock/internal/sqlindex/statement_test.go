@@ -114,12 +114,13 @@ func (c *askedChain) Query(ctx context.Context, q client.Query, o client.ReadOpt
 func TestAStatementProvesItsBalancesBeforeItReadsTheMovements(t *testing.T) {
 	bug := knownbug.Expect(t, "a statement fails if its SQL outlasts the nodes' history.reads")
 	d, chain := quietIndex(t, 1), new(askedChain)
+	must.Do(d.write(t.Context(), batchOf(10, settled("", client.Leg("ledger", "transfer", payee.Value(), format.Text("bonds-A"), format.Uint(5))))))
 	must.Get(d.db.Exec("DROP TABLE legs"))
 	if _, err := d.Statement(t.Context(), chain, tallying, payee, Period{}); !strings.Contains(fmt.Sprint(err), "legs") {
 		t.Fatalf("got %v", err)
 	}
 	if !chain.asked {
-		bug.Errorf("it had asked for no balance yet")
+		bug.Errorf("it had not asked for the balance of the bond yet")
 	}
 }
 
