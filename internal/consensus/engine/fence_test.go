@@ -3,6 +3,7 @@ package engine
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/consensus/certificate/comet"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -124,6 +126,27 @@ func TestALiarsRequestsKeepNoKeyFromItsFence(t *testing.T) {
 			return s.Status().Voting
 		}) || s.newestFences().Of(liar).Height == 0 {
 			t.Errorf("it says %q, and the chain has the fences %v", s.Status().Reason, s.newestFences())
+		}
+	})
+}
+
+func TestAnOperatorRecoversAKeyWhoseFenceAHaltKeepsBack(t *testing.T) {
+	t.Parallel()
+	const wiped, crashing = 1, 3
+	inFencedArena(t, wiped, func(t *testing.T, a *arena, s *seat) {
+		a.stop(wiped)
+		s.fs = vfs.NewMem()
+		a.start(wiped)
+		if !a.within(time.Minute, func() bool { return s.voter.lastStep.Load().Wanted > 0 }) {
+			t.Fatalf("the script has failed: %s", s.Status().Reason)
+		}
+		if a.stop(crashing); a.advancesWithin(time.Minute) || !strings.Contains(s.Status().Reason, "recover-signer") {
+			t.Fatalf("it votes without its fence, or says %q", s.Status().Reason)
+		}
+		a.stop(wiped)
+		check(t, signer.Recover(s.fs, "signer", []int{crashing}))
+		if a.start(wiped); !a.within(time.Minute, func() bool { return s.newestFences().Of(wiped).Mark > 0 }) || len(a.twice) > 0 {
+			t.Errorf("it says %q, or has signed %d times again", s.Status().Reason, len(a.twice))
 		}
 	})
 }

@@ -20,10 +20,9 @@ import (
 
 func (s *session) round() Round {
 	turn := s.turn
-	waits, deadline := s.pacer.current()
 	return Round{
-		Budget:   waits,
-		Deadline: deadline,
+		Budget:   s.pacer.budget,
+		Deadline: s.pacer.opened.Add(s.pacer.budget.Build),
 		Height:   turn.Height,
 		Number:   turn.Round,
 		Failed:   s.inbox.failedBefore(turn),
@@ -163,7 +162,7 @@ func (s *session) accepts(block *heldBlock) bool {
 		// A later round's proposal may come before the passes or votes that open that round.
 		since := p.arrived
 		if round.Number > 0 {
-			since = later(since, s.pacer.opening())
+			since = later(since, s.pacer.opened)
 		}
 		// The roll call judges disks, and spares one that stutters like the others.
 		s.rollCall.lag.note(time.Since(since)-s.store.saving.explained() > leastLag && s.inbox.isOutrun())

@@ -59,9 +59,9 @@ func (s *session) reviewProposer() {
 	if p == nil || passed {
 		return
 	}
-	waits, _ := s.pacer.current()
+	waits := s.pacer.budget
 	// If every disk stutters, the next proposer will do no better.
-	took := time.Since(s.pacer.opening()) - s.store.saving.expected()
+	took := time.Since(s.pacer.opened) - s.store.saving.expected()
 	// While a third is away the others are no quorum, so a proposer must see its lateness as they do.
 	if s.proposers.of(turn) == s.voter.self {
 		took += waits.Trip
