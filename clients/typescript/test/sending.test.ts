@@ -117,3 +117,13 @@ test("subscriptions that take all of a connection's calls leave room for a payme
   await held;
   await assert.rejects(node.api.submit({}, { timeoutMs: 120_000 }), /404/);
 });
+
+test("pages that name one height have it proven once", async () => {
+  let calls = 0;
+  const node = { endpoint: { url: "any" }, api: { getRoots: () => (calls++, Promise.reject(new Unanswered("silent"))) } } as unknown as Node;
+  const verifier = new Verifier(genesis);
+  const chain = new Chain(verifier, new Router(verifier, [{ url: "http://node.invalid" }], {}));
+  await Promise.all([1, 2, 3].map(() => assert.rejects(chain.confirm(node, 9), Unanswered)));
+  await assert.rejects(chain.confirm(node, 9), Unanswered);
+  assert.equal(calls, 2);
+});

@@ -41,6 +41,7 @@ export class Chain {
   #turn = 0;
   #refreshing?: Promise<unknown>;
   #seeking?: Promise<void>;
+  readonly #confirming = new Map<string, Promise<void>>();
   /** The certificates of past validators that have been held against what other nodes show. */
   readonly #passed = new WeakSet<Certificate>();
   /** Those that a proof of their height has shown to be true. */
@@ -198,6 +199,13 @@ export class Chain {
   /** Has a node prove that the network has reached the height that it names in a reply without proof. */
   async confirm(node: Node, height: number): Promise<void> {
     if (height <= this.verifier.height) return;
+    // A thousand subscriptions may come with one height at once.
+    const call = `${height} ${node.endpoint.url}`;
+    if (!this.#confirming.has(call)) this.#confirming.set(call, this.#confirm(node, height).finally(() => this.#confirming.delete(call)));
+    return this.#confirming.get(call);
+  }
+
+  async #confirm(node: Node, height: number): Promise<void> {
     const reply = await node.api.getRoots({ height: BigInt(height), proof: {} }, { timeoutMs: callMs }).catch((error: unknown) => {
       const failure = explain(error);
       throw failure instanceof Refused && failure.code !== "OVERLOADED" ? new Forged(`the node names height ${height}, and cannot prove it`) : failure;
