@@ -152,10 +152,13 @@ func (r reading) historyPage(q HistoryQuery, reply *apiv1.GetHistoryResponse) (*
 // endpoints as they fail, and repeats nothing. For what shows that it leaves nothing out, see [HistoryPage].
 // To resume later, keep the last entry's After. To begin now, give the height after that of [Client.Sync].
 // It ends with an error when ctx does, or when the tries run out.
+//
+// Subscriptions to many accounts share one [Client.Watch] once they have caught up, unless they name a [Route.Entry].
 func (c *Client) Subscribe(ctx context.Context, subject format.Subject, from format.Cursor, o ReadOptions) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
+		mayShare, shares := subject == format.Subject{Account: subject.Account} && len(o.Route.Entry) == 0, false
 		for q := (HistoryQuery{Subject: subject, Cursor: from, Limit: MaxHistoryEntries}); ; {
-			page, err := c.history(ctx, q, true, o)
+			page, err := c.nextPage(ctx, q, shares, o)
 			if hasCode(err, apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED) && ctx.Err() == nil {
 				continue // the chain stands still, which is no reason to stop following it
 			}
@@ -168,7 +171,24 @@ func (c *Client) Subscribe(ctx context.Context, subject format.Subject, from for
 					return
 				}
 			}
-			q.Cursor = page.Next
+			if q.Cursor = page.Next; page.Done && mayShare && !shares {
+				shares = true
+				defer c.switchboard.want(c, subject.Account)()
+			}
 		}
 	}
+}
+
+// nextPage returns a subscription's next page, from the watch that it shares if that has it.
+func (c *Client) nextPage(ctx context.Context, q HistoryQuery, shares bool, o ReadOptions) (*HistoryPage, error) {
+	if shares {
+		if s := c.switchboard.read(ctx, q.Account, q.Cursor.Height); s != nil {
+			entries := s.entries[q.Account]
+			for len(entries) > 0 && entries[0].Before().Compare(q.Cursor) < 0 {
+				entries = entries[1:]
+			}
+			return &HistoryPage{Entries: entries, Next: format.Cursor{Height: s.last + 1}}, nil
+		}
+	}
+	return c.history(ctx, q, true, o)
 }

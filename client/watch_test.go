@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -226,4 +227,86 @@ func TestANodeRefusesAWatchThatItCannotServe(t *testing.T) {
 			t.Errorf("got %v, want %q", stream.Err(), want)
 		}
 	}
+}
+
+func TestManySubscriptionsShareAWatchAndMissNothing(t *testing.T) {
+	t.Parallel()
+	n := newTill(t, 1, 1, 1, 1)
+	var pages, watches atomic.Int64
+	var broken atomic.Bool
+	for i, node := range n.nodes {
+		_, n.Genesis.Validators[i].API = serveLiar(t, node.Service, func(m proto.Message) {
+			switch m := m.(type) {
+			case *apiv1.GetHistoryRequest:
+				pages.Add(1)
+			case *apiv1.WatchRequest:
+				if watches.Add(1); broken.Load() {
+					m.Accounts = nil
+				}
+			}
+		})
+	}
+	c := n.client()
+	var heard []chan format.ID
+	subscribe := func(count int) {
+		for range count {
+			subject, ids := format.Subject{Account: format.Address{9, byte(len(heard))}}, make(chan format.ID)
+			heard = append(heard, ids)
+			from := format.Cursor{Height: n.Height() + 1}
+			apitest.Go(t, func(ctx context.Context) error {
+				for e, err := range c.Subscribe(ctx, subject, from, client.ReadOptions{}) {
+					if err != nil {
+						break
+					}
+					select {
+					case ids <- e.ID:
+					case <-ctx.Done():
+					}
+				}
+				close(ids)
+				return nil
+			})
+		}
+	}
+	// payAll pays each account twice at each of some heights, before any subscriber may go on. It reports whether that took pages.
+	payAll := func(heights int) (paged bool) {
+		before, want := pages.Load(), make([][]format.ID, len(heard))
+		for range heights {
+			for i := range 2 * len(heard) {
+				tx := n.Sign(uint64(i), n.Height()+1, client.Leg(apitest.Sink, "pay", format.Address{9, byte(i / 2)}.Value()))
+				n.Offer(tx)
+				want[i/2] = append(want[i/2], tx.ID)
+			}
+			n.pass(1)
+		}
+		for i, ids := range want {
+			for _, id := range ids {
+				if got := <-heard[i]; got != id {
+					t.Fatalf("subscriber %d hears of %s, not %s", i, got, id)
+				}
+			}
+		}
+		return pages.Load() > before
+	}
+	share := func() {
+		unpaged := 0
+		apitest.Await(t, "three heights in a row take no pages", func() bool {
+			if unpaged++; payAll(1) {
+				unpaged = 0
+			}
+			return unpaged == 3
+		})
+	}
+	subscribe(20)
+	share()
+	subscribe(3)
+	share()
+	payAll(50) // They fall behind the watch.
+	share()
+
+	broken.Store(true)
+	subscribe(1)
+	before := watches.Load()
+	apitest.Await(t, "the watch is begun anew", func() bool { payAll(1); return watches.Load() > before })
+	payAll(3)
 }

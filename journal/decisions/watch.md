@@ -11,6 +11,7 @@ On top of that, each entry that was a bundle had the node parse its height's who
   A stream that is behind takes the same path, so there are no queues to bound and no second way to catch up. A node that nobody watches does nothing for it.
 - **The Go client** takes the entries from one endpoint, and a digest of each height from others up to a third of the power. One whose digest differs is asked for its entries, and the client yields the union.
   As with pages, nobody has to be found guilty: entries have proofs, so the longer list is the true one.
+- **`Subscribe`** shares one watch among a client's accounts once there are 16. A subscriber reads from the watch's last 32 heights, and whatever those lack in pages as before: its past, what it was too slow for, and all from nodes of an earlier release.
 - A stream that falls half a second behind another is replaced. So is one that does so a little at a time.
 
 `BenchmarkWatch` in `internal/activity` is one height at 100,000 payments a second, for 100 streams of 1,000 accounts. It took 17 ms on a busy machine, of which the scan was 8. Encoding and sending come on top.
