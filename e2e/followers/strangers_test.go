@@ -46,7 +46,7 @@ func TestAnExpiredPassFetchesNoCertificate(t *testing.T) {
 	Check(t, err)
 	fetch := func() ([]byte, error) {
 		links := mesh.Topic{ID: 0x60, Class: mesh.Sync, MaxBytes: 1 << 20, Followers: true}
-		return m.CallAt(Patient(t), v.Mesh, links, []byte{100})
+		return m.CallAt(Patient(t), v.Mesh, links, []byte{100, 0})
 	}
 	p := pass.Pass{Follower: format.AddressOf(key), Member: "bank"}
 	Await(t, "a pass to fetch the newest certificate", func() bool {

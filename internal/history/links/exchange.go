@@ -17,11 +17,11 @@ import (
 )
 
 // The request is the index of a link, and an offset. The reply is that link's size and a piece from there on, or if there
-// is no such link yet, the newest certificate. An earlier release knows no offset, and sends or takes the whole link.
+// is no such link yet, the newest certificate.
 var topic = mesh.Topic{ID: 0x60, Class: mesh.Sync, MaxBytes: 1 + certificate.MaxLinkBytes, Followers: true}
 
 const (
-	isLink, isPiece, isCertificate = 'L', 'P', 'C'
+	isPiece, isCertificate = 'P', 'C'
 
 	// bytesPerSecond bounds what all peers together are sent.
 	bytesPerSecond = 16 << 20
@@ -50,11 +50,7 @@ func (s *Store) Serve(network mesh.Network, newest func() []byte) {
 	rate := fair.NewRate[mesh.Peer](bytesPerSecond, topic.MaxBytes)
 	network.Serve(topic, func(ctx context.Context, from mesh.Peer, request []byte) (reply []byte, err error) {
 		r := codec.NewReader(request)
-		index, offset := r.Int(math.MaxInt32, "index"), 0
-		whole := r.Len() == 0
-		if !whole {
-			offset = r.Int(certificate.MaxLinkBytes, "offset")
-		}
+		index, offset := r.Int(math.MaxInt32, "index"), r.Int(certificate.MaxLinkBytes, "offset")
 		if err := r.Close(); err != nil {
 			return nil, err
 		}
@@ -63,9 +59,6 @@ func (s *Store) Serve(network mesh.Network, newest func() []byte) {
 			switch {
 			case index >= len(s.book.Charters()):
 				reply = append([]byte{isCertificate}, newest()...)
-			case whole:
-				link, err = s.Link(index)
-				reply = append([]byte{isLink}, link...)
 			case offset == 0: // This checks the whole file.
 				link, err = s.Link(index)
 				reply = encodePiece(len(link), link[:min(len(link), firstPieceBytes)])
@@ -110,9 +103,6 @@ func (source Source) ask(ctx context.Context, index, offset int) (kind byte, bod
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	reply, err := source(ctx, topic, codec.AppendUint(codec.AppendUint(nil, index), offset))
-	if _, refused := errors.AsType[mesh.RemoteError](err); refused && offset == 0 {
-		reply, err = source(ctx, topic, codec.AppendUint(nil, index))
-	}
 	if err != nil || len(reply) == 0 {
 		return 0, nil
 	}
@@ -123,11 +113,8 @@ func (source Source) ask(ctx context.Context, index, offset int) (kind byte, bod
 // Both are nil if the node fails, or the link is no longer lacking. Nodes' links differ in their signatures, so all pieces must be one node's.
 func (s *Store) download(ctx context.Context, source Source, index int) (link, newest []byte) {
 	kind, body := source.ask(ctx, index, 0)
-	switch kind {
-	case isCertificate:
+	if kind == isCertificate {
 		return nil, body
-	case isLink:
-		return body, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	t := &transfer{stop: cancel}

@@ -122,22 +122,6 @@ func TestALinkThatIsDamagedWhileItsNodeRunsIsFetchedAgain(t *testing.T) {
 	})
 }
 
-func TestAnEarlierReleaseSuppliesAWholeLink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		peer := storeWithLink()
-		l := lineTo(peer, configBytes)
-		earlier := func(ctx context.Context, topic mesh.Topic, request []byte) ([]byte, error) {
-			if len(request) > 1 {
-				return nil, mesh.RemoteError("1 byte too many")
-			}
-			return l.call(ctx, topic, request)
-		}
-		if !follows(must.Get(Open(vfs.NewMem(), "links", peer.book.Genesis())), stuck, earlier) {
-			t.Error("the link has not come")
-		}
-	})
-}
-
 func TestPeersThatDawdleDoNotKeepALinkAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		peer := storeWithLink()
