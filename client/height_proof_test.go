@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -197,4 +198,20 @@ func TestAHeightThatNoRootCoversNeedsAThirdOfTodaysPower(t *testing.T) {
 	g, validators = d.amid(t, chronicler{pruned: true})
 	wantFifth(t, &g, append([]string{keeper.serve(t)}, validators...), nil)
 	wantFifth(t, &g, []string{keeper.serve(t)}, nil)
+}
+
+// That is what an honest archive shows until the council has named the root of its heights.
+func TestAReceiptThatNobodyProvesEndsInTheReason(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	d := newDynastyOf4()
+	archive := chronicler{dynasty: d, tx: d.useReference(newKey(0), false), used: true}
+	g, _ := d.amid(t, chronicler{pruned: true})
+	const reason = "no endpoint proves it"
+	alone, first := dial(t, &g, []string{archive.serve(t)}, 4), ReadOptions{Route: Route{Entry: []int{0}}}
+	if fate, err := alone.Lookup(t.Context(), archive.tx.ID, first); !hasCode(err, apiv1.ErrorCode_ERROR_CODE_PRUNED) || !strings.Contains(err.Error(), reason) {
+		t.Errorf("the lookup gives %+v, %v", fate, err)
+	}
+	if fate, err := alone.Reference(t.Context(), format.AddressOf(newKey(0)), 7, first); err == nil || !strings.Contains(err.Error(), reason) {
+		t.Errorf("the reference gives %+v, %v", fate, err)
+	}
 }

@@ -100,6 +100,9 @@ func (c *Client) inquire(ctx context.Context, id format.ID, o ReadOptions) (*Fat
 		}
 		return fate, err
 	}, q.hear)
+	if err == nil && q.unproven != nil && (q.leading == nil || q.leading.State == Pruned) {
+		err = q.unproven
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -169,10 +172,16 @@ type inquiry struct {
 	fates  [Pruned + 1]*Fate
 	// leading has the most power behind it, but is pruned only if all are.
 	leading *Fate
+	// unproven is why a receipt of past validators was not taken. It matters only if nobody else keeps those heights.
+	unproven error
 }
 
 // hear counts a report, and returns whether the fate is now certain.
 func (q *inquiry) hear(r reply[*Fate]) bool {
+	if r.err != nil {
+		q.unproven = r.err
+		return false
+	}
 	state := r.result.State
 	if q.fates[state] == nil || r.result.Height < q.fates[state].Height {
 		q.fates[state] = r.result

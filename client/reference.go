@@ -96,6 +96,7 @@ func (c *Client) findUse(ctx context.Context, subject format.Subject, o ReadOpti
 	var other atomic.Pointer[Entry]
 	defer func() { found.other = other.Load() }()
 	var heard []reply[*HistoryPage]
+	gaveUp := ErrGaveUp
 	err := gather(asking, c, o, func(ctx context.Context, l *link) (*HistoryPage, error) {
 		for {
 			stored, _ := lastPages.LoadOrStore(l, new(HistoryPage))
@@ -120,6 +121,7 @@ func (c *Client) findUse(ctx context.Context, subject format.Subject, o ReadOpti
 		}
 	}, func(r reply[*HistoryPage]) bool {
 		if r.err != nil {
+			gaveUp = fmt.Errorf("%w: %s", ErrGaveUp, r.err.Error()) // One node's refusal is a hint, and no verdict.
 			return false
 		}
 		if len(heard) == 0 && !c.isOwedAThird() {
@@ -140,7 +142,7 @@ func (c *Client) findUse(ctx context.Context, subject format.Subject, o ReadOpti
 	if found.entry != nil || len(heard) > 0 && ctx.Err() == nil {
 		return found, nil
 	}
-	return found, cmp.Or(err, ErrGaveUp)
+	return found, cmp.Or(err, gaveUp)
 }
 
 // absentSince sorts the last pages of some searches by their oldest height, and returns the first that over a third of the power has, or zero.
