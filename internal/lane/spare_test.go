@@ -126,3 +126,24 @@ func TestRestrictedLanesNeitherShrinkTheOthersGroupsNorMakeANodeSeemStarved(t *t
 		t.Error("it takes itself for starved")
 	}
 }
+
+func TestAStarvedNodeChecksWhatHasPiledUpInLargerGroups(t *testing.T) {
+	txs := newTxs(128)
+	for _, c := range []struct {
+		starved, pinned bool
+		want            int
+	}{{false, false, laneGroupTxs}, {false, true, groupTxs}, {true, false, starvedGroupTxs}, {true, true, starvedGroupTxs}} {
+		p, _ := testPool(4)
+		if c.starved {
+			p.starvedUntil = epoch.Add(time.Second)
+		}
+		for _, b := range newChain(1, 3*starvedGroupTxs/len(txs), txs) {
+			if p.schedule(p.extend(b, epoch), epoch); c.pinned {
+				p.pin(b, source{})
+			}
+		}
+		if group, _ := p.nextGroup(epoch); len(group)*len(txs) != c.want {
+			t.Errorf("%+v: a group has %d", c, len(group)*len(txs))
+		}
+	}
+}

@@ -66,4 +66,6 @@ What is lost is the voter that a quorum needs, and that cannot check the chain's
 The costs are the rig's old one, times the ratios that were measured on Zen 3 and Zen 5. The second row is now a test of a known issue.
 To skip the checks for the prevote and make them before the precommit would not help there: that voter's limit is its rate, and not its delay.
 
+`starved.json`, whose needed validator has one core, often failed before, and had a p99 of 36 s in one run after the deletion. So a starved node now checks in groups of up to 4,096. By the benchmark's figures for AVX2 with hints, a signature then takes 3.4 µs, where a lane's group takes 4.4 and a vote's about 5.5. That has had no real run.
+
 The scene with forging proposers had met its forgeries by luck, since a proposer mostly builds its cut before the rig planted one. The rig now puts one into each of an attacker's cuts.
