@@ -104,14 +104,20 @@ func randomMoves(r *rand.Rand, count int, keys uint64) *protocol.Singles {
 	return singles
 }
 
+const anchorBytes = 146
+
 func FuzzPostingsGiveTheResultsOfASerialRun(f *testing.F) {
 	f.Add(uint64(1), uint16(3000), uint16(5), uint32(0))
 	f.Add(uint64(2), uint16(2000), uint16(1000), uint32(0))
 	f.Add(uint64(3), uint16(1500), uint16(300), uint32(30_000)) // which fills
+	f.Add(uint64(2), uint16(2000), uint16(1000), uint32(47))    // which has room for no record
 	f.Add(uint64(4), uint16(bookSingles+700), uint16(5000), uint32(0))
-	f.Fuzz(func(t *testing.T, seed uint64, count, keys uint16, maxGrowth uint32) {
-		r := rand.New(rand.NewPCG(seed, 0))
-		hosts := []*Host{openPurses(t, uint64(maxGrowth), nil), openPurses(t, uint64(maxGrowth), nil)}
+	f.Fuzz(func(t *testing.T, seed uint64, count, keys uint16, room uint32) {
+		r, limit := rand.New(rand.NewPCG(seed, 0)), uint64(room)
+		if room > 0 { // which otherwise is the default
+			limit += anchorBytes
+		}
+		hosts := []*Host{openPurses(t, limit, nil), openPurses(t, limit, nil)}
 		var versions [2]protocol.Version
 		for i, h := range hosts {
 			versions[i] = noError(h.Info(t.Context())).Version
