@@ -273,6 +273,9 @@ func choose(jobs []*job, words []string) ([]*job, error) {
 		}
 		return j.inGate
 	})
+	if len(chosen) == 0 {
+		return nil, fmt.Errorf("%q chooses nothing: stages beside tests or packages mean those tests of those stages", strings.Join(words, " "))
+	}
 	for _, j := range chosen {
 		if j.compiler != nil {
 			j.compiler.args = append(j.compiler.args, j.packages...)

@@ -97,7 +97,6 @@ func TestTheCommandLineChoosesJobs(t *testing.T) {
 		{"", "p/bugs p/p_test.go", "compute p BenchmarkB; " + slow + "clock p TestPlanted; " + rest},
 		{"TestQuick TestTwice", "", "clock p TestQuick; clock p TestTwice; clock p TestTwice -amended"},
 		{"race TestTwice TestQuiet", "", "clock p TestTwice -race"},
-		{"./m long", "", ""},
 		{"./m/", "", "compute m TestM"},
 		{"full", "", "clock p ExampleChecked -race; compute p BenchmarkB; clock p TestQuick -race; compute p TestQuickInFakeTime -race; " +
 			"compute p TestShrinks; compute p TestShrinks -race; disk p TestLarge; disk p TestLarge -race; quiet p TestQuiet -long; " +
@@ -118,8 +117,10 @@ func TestTheCommandLineChoosesJobs(t *testing.T) {
 }
 
 func TestMistakesAreRefused(t *testing.T) {
-	if _, err := choose(sampleJobs(t), []string{"TestMisspelt"}); err == nil {
-		t.Error("a run of no test would pass")
+	for _, words := range []string{"TestMisspelt", "lint ./p", "./m long"} {
+		if _, err := choose(sampleJobs(t), strings.Fields(words)); err == nil {
+			t.Errorf("%s would run no test, and pass", words)
+		}
 	}
 	for _, directive := range []string{"quiet", "class loud", "cores many"} {
 		if _, _, err := sample(t, "package p\n//gate:"+directive+"\nfunc TestA() {}"); err == nil || !strings.Contains(err.Error(), "p/p_test.go: TestA") {
