@@ -54,7 +54,7 @@ That is the collapse again, so vouching stays, as a limit. A forgery that has be
 [The vector verifier](vector-verifier.md) made a check two to five times as cheap, so every voter now checks every signature, and a forgery takes a whole quorum. That deleted the notes in the log, its exception from pruning, the error that stopped a node for good, and two metrics.
 A node that follows a decided height used to owe those checks too. It now skips them, as one that catches up always has, so a trailing validator has less to do than before.
 
-What is lost is the voter that a quorum needs, and that cannot check the chain's rate. One run each of `TestAStarvedVoterThatIsNeededKeepsUp`, in fake time, where a third of 13 validators is paused and one other checks five times as slowly as it could, on one core of three:
+What is lost is the voter that a quorum needs, and that cannot check the chain's rate. One run each of the scene of `TestAStarvedVoterThatIsNeededKeepsUp`, in fake time, where a third of 13 validators is paused and one other checks five times as slowly as it could, on one core of three:
 
 | That validator's verifier | µs a signature in the rig, before the factor of five | p99, ms |
 |---|---|---|
@@ -63,7 +63,7 @@ What is lost is the voter that a quorum needs, and that cannot check the chain's
 | AVX2 | 7.2 | 1,773 |
 | IFMA | 3.6 | 423 |
 
-The costs are the rig's old one, times the ratios that were measured on Zen 3 and Zen 5. The second row is now a test of a known issue.
+The costs are the rig's old one, times the ratios that were measured on Zen 3 and Zen 5. **The second row is that test, unchanged, and it now fails its limit of 2 s.** It is marked as a known bug, which is a regression that the deletion has bought safety with. The last row is a new and easier test, `TestAStarvedVoterWithIFMAThatIsNeededKeepsUp`. At first that had been given the old name, which hid the regression until a review.
 To skip the checks for the prevote and make them before the precommit would not help there: that voter's limit is its rate, and not its delay.
 
 `starved.json`, whose needed validator has one core, often failed before, and had a p99 of 36 s in one run after the deletion. So a starved node now checks in groups of up to 4,096. By the benchmark's figures for AVX2 with hints, a signature then takes 3.4 µs, where a lane's group takes 4.4 and a vote's about 5.5. That has had no real run.
