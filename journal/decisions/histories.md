@@ -15,7 +15,7 @@ A posting names the batch, so an entry parses one batch and not a cut. The newes
 
 **The index is a cache.** It is never synced, each page of a file has a checksum, and one loop fills whatever is missing. That one mechanism serves an upgrade, a crash, a leap, a backfill and damage.
 
-**A subscription is a call that waits,** and not a stream. It works from curl, moves between nodes with the client's other reads, and has no state on the node. An idle subscriber costs a call every 2 s.
+**A subscription is a call that waits,** and not a stream, though [one for many accounts](watch.md) has since been added. It works from curl, moves between nodes with the client's other reads, and has no state on the node. An idle subscriber costs a call every 2 s.
 
 **A cursor is a receipt's own numbers,** so the client can verify the order, and any node can go on from it.
 
