@@ -124,7 +124,8 @@ type keyStanding struct {
 }
 
 // Payment finds what has become of the payment that was sent with an idempotency key and a deadline. Give it the deadline that was stored
-// with the key. With a zero one, only a rejection is [NotPaid]. It ignores [ReadOptions.Height].
+// with the key. With a zero one, only a rejection is [NotPaid], and that binds no copy whose deadline is beyond the
+// rejected one's [format.Sections.KeyEnd]. It ignores [ReadOptions.Height].
 //
 // For ten minutes after the deadline, the validators can call a payment [NotPaid] by the keys that they remember. Later they need its history.
 func (c *Client) Payment(ctx context.Context, account format.Address, key string, deadline time.Time, o ReadOptions) (*PaymentFate, error) {

@@ -165,7 +165,7 @@ func (c *cli) paymentCommand() *cobra.Command {
 		Use:   "payment @ACCOUNT KEY",
 		Short: "Find out what has become of a payment with an idempotency key",
 		Long: `It exits with status 0 if a transaction with that key applied, 1 if the payment has not applied and never will, 64 for a mistake in the command, and 3 otherwise.
-Status 1 takes a rejection, or else the payment's --deadline, which must have passed. If it was sent with several, give the latest.`,
+Status 1 takes the payment's --deadline, and a rejection unless that has passed. If it was signed with several, also in files, give the latest.`,
 		Example: "  megablock payment @alice invoice-2027-0042 --deadline 2027-01-08T17:00:00Z",
 		Args:    cobra.ExactArgs(2),
 	}, func(ctx context.Context, s *session, args []string) (view, error) {
@@ -177,6 +177,11 @@ Status 1 takes a rejection, or else the payment's --deadline, which must have pa
 		fate, err := s.Payment(ctx, account, args[1], deadline, client.ReadOptions{})
 		if err != nil {
 			return nil, err
+		}
+		if fate.State == client.NotPaid && deadline.IsZero() { // A file with a later deadline may outlast the rejection's key.
+			return s.explain(ctx, fate.Entry.Receipt, fate.Entry.Tx), withStatus(exitUnknown, fmt.Errorf(
+				"a copy was rejected, which is final for all with a deadline up to %s: for a final answer, ask with the latest --deadline that was signed",
+				time.Unix(fate.Entry.Tx.Sections().KeyEnd()*60, 0).UTC().Format(time.RFC3339)))
 		}
 		return s.judgePayment(ctx, fate)
 	})

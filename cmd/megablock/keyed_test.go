@@ -2,13 +2,17 @@ package main
 
 import (
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 // keyedDesk has a chain whose time is about that of the machine, since the command takes deadlines from its clock.
@@ -37,7 +41,9 @@ func TestACommandThatIsRepeatedWithItsKeyPaysOnce(t *testing.T) {
 
 	rejected := idSent(d.want(1, "rejected", pay+"--idempotency-key invoice-8 notes nonsense"))
 	d.want(1, rejected, pay+"--idempotency-key invoice-8 notes write a b")
-	d.want(1, rejected, "payment --timeout 10m @alice invoice-8")
+	d.want(3, rejected, "payment --timeout 10m @alice invoice-8")
+	d.want(1, rejected, "payment --timeout 10m @alice invoice-8 --deadline "+fromNow(time.Hour))
+	d.want(3, "open", "payment --timeout 10m @alice invoice-8 --deadline "+fromNow(72*time.Hour)) // Its key is forgotten by then.
 
 	// The validators have pruned the payment, and remember its key.
 	for range 200 {
@@ -68,6 +74,26 @@ func TestAFileWithAKeyPaysOnce(t *testing.T) {
 	d.want(0, `"k" of @alice`, pay+"--idempotency-key k --deadline "+fromNow(72*time.Hour)+" --prepare "+file+" notes write a b")
 	d.want(0, "sealed by", "sign --key alice "+file)
 	d.want(0, idSent(d.want(0, "applied", "send --timeout 10m "+file)), "send --timeout 10m "+file)
+}
+
+func TestAFileThatIsRevokedAsItSaysNeverPays(t *testing.T) {
+	d, file, deadline := keyedDesk(t), filepath.Join(t.TempDir(), "payment.json"), "--deadline "+fromNow(72*time.Hour)
+	d.pass(time.Hour)
+	d.want(0, "for anything else, with "+deadline, pay+"--idempotency-key k "+deadline+" --prepare "+file+" notes write a b")
+	d.want(0, "sealed by", "sign --key alice "+file)
+	d.want(0, "applied", pay+"--idempotency-key k "+deadline+" notes write a revoked")
+	d.pass(48 * time.Hour)
+	d.want(64, "nothing was sent", "send --timeout 10m "+file)
+
+	// Its holder need not ask first, as the command does.
+	c := must.Get(client.New(client.Config{Genesis: d.chain.Genesis}))
+	defer c.Close()
+	held := must.Get(client.ParseProposal(must.Get(os.ReadFile(file)))).Transaction()
+	held.Key = apitest.Key
+	d.chain.Produce(10 * time.Millisecond)
+	if receipt := must.Get(c.Submit(t.Context(), held)); receipt.Outcome.Code != format.CodeDuplicate {
+		t.Errorf("the file is %s", receipt.Outcome)
+	}
 }
 
 func TestAMistakeInAKeyOrADeadlineSendsNothing(t *testing.T) {

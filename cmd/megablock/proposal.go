@@ -263,6 +263,7 @@ func (v proposalView) writeText(w io.Writer) {
 	}
 	if v.IdempotencyKey != "" {
 		fmt.Fprintf(w, "key\t%q of %s\n", v.IdempotencyKey, v.Parties[0].Account)
+		fmt.Fprintf(w, "to revoke\tuse that key for anything else, with --deadline %s\n", v.NotAfter.Format(time.RFC3339))
 	} else {
 		fmt.Fprintf(w, "reference\t%d of %s\n", v.Reference, v.Parties[0].Account)
 	}

@@ -24,6 +24,7 @@ Payment systems have their own keys: a UUID, an order number, an end-to-end ID. 
 
 ## What is not built
 
+- A command that revokes a sealed file. The chain has never seen the file's deadline, so a revocation holds only as long as its own key. The guide first left that out, and a revoked file paid 11 minutes later. The file's description now gives the deadline to use.
 - The most keys that a network holds is a constant, not a field of the charter.
 - The SQL index, statements and the page do not show a payment's key.
 - An account with several keys cannot pay its own fee for a keyed payment, as with any transaction that has times.
