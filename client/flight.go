@@ -270,7 +270,7 @@ func (g *guard) review(f *flight) {
 	case late:
 		if !f.charged {
 			g.charge(f)
-			g.router.wasLate(f.endpoint, f.kind(), g.now)
+			g.router.wasLate(f.endpoint, g.now)
 		}
 	case onTime, dropped, stranded, slow:
 	}

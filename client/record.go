@@ -24,7 +24,7 @@ const (
 type record struct {
 	late float64
 	bad  bool
-	// failingAt is when it was last late with so many that the others which it had by then are not worth waiting for.
+	// failingAt is when it was last late while it answered no probe. The others that it had by then are not worth waiting for.
 	failingAt time.Time
 }
 
@@ -36,12 +36,12 @@ func (r record) penalty(k kind) float64 {
 }
 
 // wasLate notes a submission that an endpoint has been charged with, since it did not admit it or bring its receipt in time.
-func (r *router) wasLate(endpoint int, k kind, now time.Time) {
+func (r *router) wasLate(endpoint int, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	m := &r.members[endpoint]
 	m.record.late, r.troubledAt = min(m.record.late+1, mostLate), now
-	if m.penalty[k] > maxPenalty-missPenalty/2 {
+	if m.silent(now) { // One that is merely overloaded answers its probes, and copies would only add to the load.
 		m.record.failingAt = now
 	}
 }

@@ -12,7 +12,7 @@ Each figure below is from the client's model in fake time, with 1,000 requests a
 | | Calm: the longest wait | 440 | 360 |
 | | Every near node hides its receipts, which scouts are for: p99 | 1,120 | 1,090 |
 | Near nodes are compared by how often they were late in the last minute | A third withholds by fits, after the first fit: p99 | 750 to 830 | 590, which is the calm figure |
-| A node that is late with four requests has all its others hedged | A node is paused and the chain stops for 700 ms: what it had admitted settles with the next height | 1% | all |
+| A node that is late and answers no probe has all its others hedged | A node is paused and the chain stops for 700 ms: what it had admitted settles with the next height | 1% | all |
 | In calm a survey asks the near nodes, and an eighth of the far ones | Probes a second, among 100 | 400 | 140 |
 | A busy stream gathers a batch for 4 ms at most | The longest wait to be sent | 16 | 4 |
 
@@ -22,6 +22,7 @@ It is judged against the best third of them, or a stall of the client's own mach
 
 ## What was not gained
 
+- **At first any node that was late with four requests had all its others hedged.** On saturated machines that is every node, so it could add the whole budget of hedges, 30%, to a load that was too high already.
 - **The first fit still takes 1.5 s.** A batch that reaches half of the validators passes for held, so it is found only once it is overtaken, and then needs a second whole receipt. That is about 2.5 receipts' time, and falls with it.
 - **A lower threshold for surveys** would find such a batch in 400 ms. But a lying third and a slow tenth could then draw the traffic to themselves: see [surveys](client-survey.md).
 - **A shorter grace after overtaking** has the same fault, since liars can delay honest lanes by a height.
