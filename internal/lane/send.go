@@ -21,6 +21,8 @@ const (
 	packetWeight = 8 * txWeight
 	// idleAfter is after how long a lane is so quiet that its packets do not matter.
 	idleAfter = 250 * time.Millisecond
+	// slowPeriod is the most that slow heights stretch a lane's period to. It is that of 100 validators.
+	slowPeriod = 50 * time.Millisecond
 )
 
 // An Escort is the network that consensus should use. It lets a small batch leave with each vote.
@@ -76,6 +78,12 @@ func (s *sender) due(weight int, period time.Duration, now time.Time) time.Time 
 	return s.left.Add(2 * period)
 }
 
+// stretch lengthens a short period by a quarter of what heights take beyond their interval. Each batch costs every
+// validator a wake-up, a write and a smaller group of signatures, and slow heights mostly mean that one of them lacks CPU.
+func (s *sender) stretch(period, interval time.Duration) time.Duration {
+	return max(period, min((s.height-interval)/4, slowPeriod))
+}
+
 // noteHeight is called whenever one is ordered, and returns how long they take.
 func (s *sender) noteHeight(now time.Time) time.Duration {
 	s.mu.Lock()
@@ -99,7 +107,7 @@ func (l *Lanes) send(ctx context.Context) error {
 		}
 		s.mu.Lock()
 		now, weight := time.Now(), l.waiting()
-		wait := s.due(weight, l.limits.period, now).Sub(now)
+		wait := s.due(weight, s.stretch(l.limits.period, l.book.Genesis().BlockInterval.Duration), now).Sub(now)
 		if woken = l.sealable; wait <= 0 {
 			l.depart(false)
 		} else if weight > 0 {
