@@ -7,6 +7,8 @@ import "time"
 const (
 	leastPatience = 150 * time.Millisecond
 	paceMargin    = 4
+	// For recovery after a stall, a copy that is behind is catching up by itself, and not busy.
+	recovery = 2 * time.Second
 )
 
 // A pace is how long a copy has lately taken for how many items. Each step makes
@@ -19,6 +21,17 @@ type pace struct {
 func (p *pace) note(took time.Duration, items int) {
 	p.took += took - p.took/8
 	p.items += items - p.items/8
+}
+
+// noteStep is note for a step that has finished, and reports whether it had stalled. A stall counts only for as long as it was
+// waited for, or the next would be waited for longer, and so delay the other applications' users more.
+func (p *pace) noteStep(took time.Duration, items int) (stalled bool) {
+	most := leastPatience + paceMargin*p.of(items)
+	if stalled = p.items > 0 && took > most; stalled {
+		took = most
+	}
+	p.note(took, items)
+	return stalled
 }
 
 // of returns how long so many items should take.
@@ -63,7 +76,7 @@ func (r *Replica) Remaining(b Base, tasks []*Task) (remaining time.Duration, kno
 			remaining += max(r.pace.of(st.task.Size())-time.Since(st.began), 0)
 		}
 	}
-	return remaining, ok && r.pace.items > 0
+	return remaining, ok && r.pace.items > 0 && time.Since(r.lastStalled) > recovery
 }
 
 func itemsOf(tasks []*Task) (items int) {
