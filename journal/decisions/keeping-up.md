@@ -1,0 +1,60 @@
+# A validator that trails
+
+**Problem.** On 100 machines, pausing a third took the p99 to 9.4 s, since the quorum then needed a validator that was 33 heights behind. It had fetched 212 MB although it had been sent every batch.
+`workloads/trailing.json` stages that on one machine: one of four validators gets a single core, and later another is paused.
+
+## What the starved validator did
+
+These are single runs on a quiet virtual machine with 32 AMD EPYC cores and a yardstick of 72 to 83 µs. The slower Intel machine on which ee4f8228 took 19 s was never quiet, so that figure was not repeated.
+"Before" is ee4f8228 at 45,000 a second, and the same with the replica's state machine at 30,000. "After" also has the vector verifier, every voter checking every signature, and other changes of that hour.
+**So these columns show the sum, and what each change gains is known only from the counters below them.**
+
+| p99 in ms | 30,000 before | after | 45,000 before | after |
+|---|---|---|---|---|
+| `starved`, while the quorum can do without it | 510 | 440 | 560 | 462 |
+| `edge`, the requests that the pause catches | 1,370 | 690 | 2,310 | 940 |
+| `needed` | 795 | 580 | 1,430 | **1,930** |
+| Verdict | failed | passed | failed | failed |
+
+| The starved validator at 45,000, in the 25 s of `starved` | Before | After |
+|---|---|---|
+| Heights that came by catch-up | 151 of 167 | 0 of 178 |
+| Bytes fetched from peers | 151 MB | under 0.5 MB |
+| Sub-blocks whose results it fetched | 539 | 2 |
+| Heights by which the node, and then its slowest copy, trailed at the end | 2 and 11 | 0 and 2 |
+| Signatures checked, a second | 1,519 | 44,408 |
+
+**The cause was mostly fetched results.** A copy that was 100 ms late had its results fetched from a peer, checked and stored, so that receipts could leave. The copy then computed the same results anyway.
+That took the CPU that it lacked, so it fell further behind, and so did the node. A node that is strained now waits while its copy gets on.
+
+**`needed` got worse at 45,000** because the voter now checks every signature, where it used to take others' word. Its one core is then full: the node used 0.58 of it where it had used 0.39, and a height took 352 ms where it had taken 281.
+
+## The changes
+
+| Change | Evidence |
+|---|---|
+| A strained node fetches no results that its copy will make | The table above, and `TestAStrainedNodeFetchesOnlyResultsThatItsCopyWillNotMake` |
+| It tells clients that it is busy by its step times, and until it is as quick as the others | With late signatures as the only sign, it kept calling its clients back, and admitted 313 a second in `needed` at 30,000. It now admitted 1. |
+| A validator whose engine has jumped asks for the certificate alone while its lanes hold the batches | `TestAValidatorThatTrailsFetchesNoBatchThatItsLanesHold`. The engine never jumped in the runs above, so **the gain is not measured.** |
+| The client resends what a silent node had admitted | Probably most of the gain in `edge` at 30,000, where the starved validator was at the tip both times |
+| Batches leave less often while heights are slow | **Not measured on a quiet machine.** See below. |
+
+## `starved.json` still fails
+
+One run, before the last row's change, had a p99 of **36 s**, with heights of 700 ms and 1.8 attempts a transaction. Among 13 validators the one core takes 1,800 batches a second, and the node alone used 0.65 of it.
+Most of a height went to waiting for that voter's signatures and for the height below. Every request was answered. ee4f8228 was not run beside it; an earlier build had 1,650 ms on another machine, when a starved voter skipped signatures.
+Two changes followed: the longer period of batches, and a client that [no longer hedges everything on a node that is merely late](client-records.md).
+Beyond those, a needed machine that cannot run the load sets the chain's rate, and only refusing the excess at the door can then bound the wait.
+
+## A stall of 3 s
+
+At 60,000 a second on four validators, with three stalls of the ledger, bystanders had a p99 of 1,105 ms. A stall nearly always begins after the proposer has run a segment and before the voters have, so it fails one round.
+That height took 505 ms. But the next stall's took 729, and a build after it waited 460 ms. A stall had counted in full toward the copy's pace, by which the next is waited for.
+It now counts only for as long as it was waited for. That too has not been measured on a quiet machine.
+
+## Wrong guesses, and what was not built
+
+- **Looking up a batch that the log lacks** seemed to read every file of the log. Each file has a Bloom filter in memory, so it costs little.
+- **Running several heights under one root** would save a trailing copy about a twentieth of its work, by the share of sealing in its profile. It would also make those heights unreadable, so it was not built.
+- **Putting off the index of histories** would save 2% for a while, and cost more later, when its heights must be read from disk again.
+- **More calls in flight to a far peer** did not mend a simulated follower that stayed behind. Its peer's serving rate was the limit.
