@@ -51,8 +51,11 @@ func (l *Lanes) tell(topic mesh.Topic, period time.Duration) {
 // findListeners is apart from [Lanes.tell], which must not call the engine while that sends a vote.
 func (l *Lanes) findListeners() {
 	var listeners []mesh.Peer
-	for peer := range mesh.Peer(l.book.Slots()) {
-		if int(peer) != l.self && l.upcoming(peer, tellHeights) {
+	now, coming := l.book.Now(), l.book.Coming()
+	for peer := range mesh.Peer(len(coming)) {
+		// Asking is costly, and most slots of a small network are spare.
+		seated := coming.Power(int(peer)) > 0 || int(peer) < len(now) && now.Power(int(peer)) > 0
+		if seated && int(peer) != l.self && l.upcoming(peer, tellHeights) {
 			listeners = append(listeners, peer)
 		}
 	}

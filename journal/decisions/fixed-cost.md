@@ -35,3 +35,4 @@ Clients send a third of the probes in calm ([the client's last percent](client-r
 3. **Write the batch log once for each sync,** from a buffer.
 4. **One connection for both directions,** which would save about 60% of the bare acknowledgements.
 5. **Compute the coming proposers once.** `findListeners` asks the engine about each validator in turn, 20 to 40 times a second. Among 16 validators at 600 transactions a second it was 3% of a validator.
+   Half of those questions were about the 16 spare slots, which are now skipped.
