@@ -58,12 +58,16 @@ func instance(name string, admin common.Address) genesis.Application {
 // start returns a network of equal validators that has its first charter.
 func start(t *testing.T, validators int, applications ...genesis.Application) *Network {
 	n := NewNetworkOf(t, applications, slices.Repeat([]int64{1}, validators)...)
+	launch(n)
+	return n
+}
+
+func launch(n *Network) {
 	n.SetBlockInterval(100 * time.Millisecond)
 	program()
 	Start(n.Nodes...)
 	AwaitReady(n.Nodes...)
 	n.AwaitCharter(HasEveryOperator)
-	return n
 }
 
 // settle pads a transaction of Alice's, which must apply, and returns what its last leg has returned.

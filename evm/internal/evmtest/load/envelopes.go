@@ -127,7 +127,7 @@ func bystander(c *client.Client) {
 	waits, key, pace := make([]time.Duration, count), newKey(), time.Tick(10*time.Millisecond)
 	var all sync.WaitGroup
 	for i := range waits {
-		leg := evm.Send("bankB", newWallet(other.Chain).Sign(&desk, 21_000, nil))
+		leg := evm.Send("bankB", newWallet(other.Chain).Sign(&other.Address, 21_000, nil))
 		<-pace
 		all.Go(func() {
 			began := time.Now()
