@@ -36,7 +36,15 @@ func (c *Client) SeekLinks(ctx context.Context, o ReadOptions) {
 	defer cancel()
 	_, _ = vouch(ctx, c, o, none, func(ctx context.Context, l *link) (shown bool, _ error) {
 		for {
+			newest := c.verifier.book.Newest()
 			reply, err := c.getLinks(ctx, l, 0)
+			if err != nil && c.verifier.book.Newest() != newest {
+				// Its links may have displaced a fork's. Only its certificate shows that they are in force.
+				if _, err = c.newReading(o).terms(reply); err == nil {
+					return true, nil
+				}
+				continue
+			}
 			if err != nil { // A node that is not current refuses once it has shown all its links.
 				return hasCode(callError(err), apiv1.ErrorCode_ERROR_CODE_CATCHING_UP), nil
 			}

@@ -215,3 +215,42 @@ func TestAReceiptThatNobodyProvesEndsInTheReason(t *testing.T) {
 		t.Errorf("the reference gives %+v, %v", fate, err)
 	}
 }
+
+// The validators changed under format 3, so the link that brings format 4 changes none.
+func TestARestartedClientStillDemandsProofs(t *testing.T) {
+	d := newDynasty()
+	d.amend(100, 1)
+	d.format = genesis.Format4
+	d.amend(200, 1)
+	forger := chronicler{dynasty: d, tx: d.useReference(newKey(0), false)}
+	config := Config{Genesis: d.Genesis(), Dir: t.TempDir(), Endpoints: []Endpoint{{URL: chronicler{dynasty: d, pruned: true}.serve(t)}}}
+	first := must.Get(New(config))
+	must.Get(first.Terms(t.Context(), ReadOptions{}))
+	first.Close()
+
+	config.Endpoints = []Endpoint{{URL: forger.serve(t)}}
+	second := must.Get(New(config))
+	defer second.Close()
+	if got, err := second.Roots(t.Context(), ReadOptions{Height: 5}); !hasCode(err, apiv1.ErrorCode_ERROR_CODE_PRUNED) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+// The fork's link comes first, so the validator's first reply does not follow it.
+func TestLinksThatDisplaceAForksRetireItsKeys(t *testing.T) {
+	d := newDynastyOf4()
+	d.time, d.links, d.Book = 1, nil, genesis.NewBook(d.Genesis())
+	d.amend(100, 1)
+	d.amend(200, 1)
+	fork := &dynasty{Book: genesis.NewBook(d.Genesis()), format: genesis.Format4}
+	fork.amend(100)
+	forger := chronicler{dynasty: fork, tx: d.useReference(newKey(0), false)}
+	c := must.Get(New(Config{Genesis: d.Genesis(), Dir: t.TempDir(), Endpoints: []Endpoint{
+		{URL: forger.serve(t)}, {URL: chronicler{dynasty: d, pruned: true}.serve(t), Validator: d.Genesis().Validators[1].Name},
+	}}))
+	defer c.Close()
+	must.Do(c.verifier.Links(0, fork.links...))
+	if got, err := c.Roots(t.Context(), ReadOptions{Height: 5, Route: Route{Entry: []int{0}}}); err == nil || len(c.Charters()) != 2 {
+		t.Errorf("got %+v, %v, with %d charters", got, err, len(c.Charters()))
+	}
+}
