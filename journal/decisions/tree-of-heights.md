@@ -35,6 +35,14 @@ Until that motion, such a height needs over a third of today's power to show it.
 
 A network that is founded with format 4 begins its tree at height 1, before it has a charter. A node shows that it has no charter with the head itself, so in those heights the head is hashed whole.
 
+## Three bugs of the first version
+
+A model-run test against a real fork found them in the Go client. Each has a test that fails without its fix.
+
+- A client saved links only up to the last change of validators. If format 4 came later, the next run took the chain for one of format 3, and asked for no proof. It now saves that link too.
+- When a validator's links displaced a fork's, the call still failed, and nobody verified that validator's certificate. So the client held all true charters, but took the old keys for today's. It now verifies it.
+- `Lookup` panicked when nobody proved a receipt's height. It now gives the reason.
+
 ## What stays
 
 The polls stay for networks that have not passed format 4. A client that reaches only retired keys, and has saved no later link, cannot be helped.

@@ -2,7 +2,7 @@
 
 **How it showed.** An application was busy for 90% of the time, and a validator was away for 20 s. Its copy was 170 heights behind after 90 s, and 147 after 330 s.
 
-**Found by.** A model-run stress test at ee4f8228 (stress-12).
+**Found by.** A model-run stress test at ee4f8228.
 
 **Cause.** A leap had to skip 16 MiB of history, and a replay was taken to need 2 ms a height. Only an application that cannot leap was timed, and its timing began anew whenever two checkpoints were over 10 s apart.
 
