@@ -33,6 +33,19 @@ It stopped near 160,000 a second with cores to spare. Three limits lay close tog
 
 We first took the third for the cause. With the prototypes and batches of 2,048, two validators of eleven cores settled at most 107,000, 128,000 and 146,000 a second, against 44,000, 99,000 and 155,000 with 384. The host took 150 to 520 core-seconds from each run, so those figures say little. But in the best of them heights stayed at 140 ms while the wait grew, so the queue was in front of the lane.
 
+## What is not shown
+
+None of this has had a run on a quiet machine, so no step has a gain of its own yet, and 250,000 a second through one validator is an aim.
+
+**Overload still lowers what is settled.** These are thousands a second, from one run each of two validators with a core each, on a crowded machine. They show the loss, but cannot rank the two builds.
+
+| Offered | 8 | 14 | 20 | 40 | 40 |
+|---|---|---|---|---|---|
+| Settled before | 7 | 13 | 17 | 8 | 7 |
+| Settled after | 7 | 12 | 12 | 10 | 7 |
+
+The cause was not found. The suspects are the clients' resends, lookups of old transactions, and the half second of queue that the door allows.
+
 ## What was not built
 
 **One table without pointers for a transaction's watch, flight and window.** In a profile of an entry validator at 25,000 a second, Go's maps for the first two took about 1 of the node's 25 µs, and only the entry pays it. A flat table must grow all at once, under the lock that every receipt takes.

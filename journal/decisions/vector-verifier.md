@@ -42,6 +42,10 @@ An equation has a fixed cost of about six single checks with AVX2, and under two
 
 The prototype took the variant from a global variable, so one process could test only one. It is now a value.
 
+## Fuzzing
+
+`FuzzEveryVariantAgreesWithTheLibrary` ran for 32 minutes on two cores at nice 19, with both variants, and found no difference in 815,000 inputs. That was two runs. The first ended after 13 minutes because we paused it and Go's watchdog took that for a hang. The input that it saved passes.
+
 ## What is not done
 
-Nobody but its author has checked the derivation of the bounds. arm64 keeps the library.
+A second model has [derived the bounds again](../runs/vector-bounds.md), but no person has. arm64 keeps the library.
