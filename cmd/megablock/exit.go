@@ -68,10 +68,11 @@ func followsUp(cmd *cobra.Command, args []string) bool {
 	if dryRun || signOnly || flags.Changed("prepare") {
 		return false
 	}
+	mistakesKey := flags.Lookup("idempotency-key") != nil && flags.Lookup("key") == nil // Where --key exists, it names a signer.
 	// The parser stops at the first mistake, and may have taken the flag, or the command's name, for another's value.
 	referenced := slices.ContainsFunc(args, func(arg string) bool {
 		bare := strings.TrimLeft(arg, dashes)
-		return bare != arg && (strings.HasPrefix(bare, "ref") || strings.HasPrefix(bare, "idem") || strings.HasPrefix(bare, "key") && cmd.Flags().Lookup("idempotency-key") != nil)
+		return bare != arg && (strings.HasPrefix(bare, "ref") || strings.HasPrefix(bare, "idem") || strings.HasPrefix(bare, "key") && mistakesKey)
 	})
 	nearly := func(word string) bool { return slices.ContainsFunc(cmd.SuggestionsFor(word), namesFollowUp) }
 	return referenced || namesFollowUp(cmd.Name()) || !cmd.HasParent() && slices.ContainsFunc(args, nearly)
