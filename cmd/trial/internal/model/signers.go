@@ -10,6 +10,9 @@ import (
 // How many ranges of references an account has room for after a cut, and within one.
 const rangesKept, rangesInCut = 16, 256
 
+// mostGrowth is what a leg can buy. A transaction that asks for more is rejected before its keys or times are looked at.
+const mostGrowth = 16 << 20
+
 // Signers follows accounts' keys, references and idempotency keys, as docs/reference/charter.md has them. It leaves rows
 // to [Credit], and knows no node leg but lock.
 type Signers struct {
@@ -99,6 +102,9 @@ func wrongKeys(tx *format.Tx, tables ...map[format.Address]format.Address) (leg 
 // Order judges the next transaction of a cut, at a time in Unix milliseconds. Unless ordering ends it, it is left to its applications.
 func (s *Signers) Order(tx *format.Tx, time int64) (_ format.Outcome, ended bool) {
 	sections := tx.Sections()
+	if sections.Growth > mostGrowth {
+		return format.Reject(0, "unsupported", ""), true
+	}
 	if leg, wrong := wrongKeys(tx, s.locks); wrong {
 		return format.Reject(leg, "unauthorized", ""), true
 	}
