@@ -1,6 +1,6 @@
 # Proxies, balancers and slow starts
 
-A tester ran ee4f8228 behind the things that a real deployment has, and found eight bugs. None loses data. Each is of a kind, and the fix is for the kind.
+A model, as tester, ran ee4f8228 behind the things that a real deployment has, and found eight bugs. None loses data. Each is of a kind, and the fix is for the kind.
 
 | What happened | Cause | Fix | Test |
 |---|---|---|---|
