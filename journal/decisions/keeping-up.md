@@ -37,20 +37,29 @@ That took the CPU that it lacked, so it fell further behind, and so did the node
 | It tells clients that it is busy by its step times, and until it is as quick as the others | With late signatures as the only sign, it kept calling its clients back, and admitted 313 a second in `needed` at 30,000. It now admitted 1. |
 | A validator whose engine has jumped asks for the certificate alone while its lanes hold the batches | `TestAValidatorThatTrailsFetchesNoBatchThatItsLanesHold`. The engine never jumped in the runs above, so **the gain is not measured.** |
 | The client resends what a silent node had admitted | Probably most of the gain in `edge` at 30,000, where the starved validator was at the tip both times |
-| Batches leave less often while heights are slow | **Not measured on a quiet machine.** See below. |
+| Batches leave less often while heights are slow | Not measured by itself: see `starved.json` below. |
 
 ## `starved.json` still fails
 
-One run, before the last row's change, had a p99 of **36 s**, with heights of 700 ms and 1.8 attempts a transaction. Among 13 validators the one core takes 1,800 batches a second, and the node alone used 0.65 of it.
-Most of a height went to waiting for that voter's signatures and for the height below. Every request was answered. ee4f8228 was not run beside it; an earlier build had 1,650 ms on another machine, when a starved voter skipped signatures.
-Two changes followed: the longer period of batches, and a client that [no longer hedges everything on a node that is merely late](client-records.md).
-Beyond those, a needed machine that cannot run the load sets the chain's rate, and only refusing the excess at the door can then bound the wait.
+It has 13 validators on two cores each. A third is paused, and a needed one is left a single core. Each row is one run on the same kind of machine, and the last two were made one after the other.
+
+| | p99 of `starved` | of `waking` | A height | Attempts a transaction | The starved node's cores |
+|---|---|---|---|---|---|
+| With all changes above but the last | 36,400 | 12,050 | 698 | 1.81 | 0.65 |
+| ee4f8228, whose host also made it wait most | 50,500 | 20,700 | 536 | 1.83 | 0.56 |
+| With all of them | **675** | **1,750** | 183 | 1.00 | 0.48 |
+
+The limit is 1,500, so `waking` still misses it, and why was not traced. In the first row the one core took up to 1,800 batches a second, and most of a height went to waiting for that voter's signatures and for the height below.
+The last row also has a client that [no longer hedges everything on a node that is merely late](client-records.md), the new consensus core, and other changes of that half hour, so **the gain cannot be given to any one of them.**
+The workload is near the edge of what one core can do, where a small difference decides between keeping up and a growing queue, so one good run proves little.
+A needed machine that cannot run the load still sets the chain's rate, and only refusing the excess at the door could then bound the wait.
 
 ## A stall of 3 s
 
 At 60,000 a second on four validators, with three stalls of the ledger, bystanders had a p99 of 1,105 ms. A stall nearly always begins after the proposer has run a segment and before the voters have, so it fails one round.
 That height took 505 ms. But the next stall's took 729, and a build after it waited 460 ms. A stall had counted in full toward the copy's pace, by which the next is waited for.
-It now counts only for as long as it was waited for. That too has not been measured on a quiet machine.
+It now counts only for as long as it was waited for. In the same scene the three heights then took 478 to 502 ms, no other took over 290, and the bystanders' p99 was **690 ms**.
+That is one run each, and other changes lie between them.
 
 ## Wrong guesses, and what was not built
 
