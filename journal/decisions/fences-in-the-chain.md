@@ -43,7 +43,7 @@
 
 **A chain that has not passed format 4 has only stints in this release, which is less than ee4f8228 gave it under format 3.** That release's fences and hearsay needed code in every answer and every prevote, and served only until a vote that every network is asked to pass.
 There a fail-back is noticed if some honest validator that the first machine hears has met the spare and has not lost `signer/` since. It can sign twice if the spare came in by a fresh block and the first machine hears only liars and validators that never met it,
-or if those that met it were wiped. `TestAFailBackIsNoticedAlthoughOnlyALiarHasMetBothMachines` still shows the former. A key that came in under this release before format 4 owes its fence, and gets it when the format starts.
+or if those that met it were wiped. `TestAFailBackBesideALiarIsNoticedUnderFormat3` shows the former. A key that came in under this release before format 4 owes its fence, and gets it when the format starts.
 One that came in under an earlier release has none. So pass format 4 soon after the upgrade, and remove `signer/` on any machine that was left behind before it.
 
 ## A key that is a quorum by itself

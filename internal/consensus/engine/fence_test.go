@@ -32,6 +32,14 @@ func TestAFailBackIsNoticedAlthoughOnlyALiarHasMetBothMachines(t *testing.T) {
 	}
 }
 
+func TestAFailBackBesideALiarIsNoticedUnderFormat3(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "before format 4 only the validators that have met a spare know of it")
+	if (failBack{unreached: true, format3: true}).signsAgain(t) {
+		bug.Errorf("it has signed there again")
+	}
+}
+
 // The first machine and its honest peer see just what they would if the spare had never run.
 func TestAFailBackIsNoticedByAValidatorThatWasNamedAsGone(t *testing.T) {
 	t.Parallel()
