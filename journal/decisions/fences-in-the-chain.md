@@ -31,6 +31,10 @@
 - **A faulty validator that had been named as gone paused a recovered key for good,** by asking for a fence and falling silent (seed 750000028 of that draft). Only peers that the recovery relied on count now. One that answers first and then does so can still call for the operator, as it could by staying silent from the start.
 - **That pause was not enough after a restart.** The model stopped the spare while it owed its fence, let the first machine sign on the word of the wiped peer, and started the spare again. It now drops its memo there.
 - **Dropping the memo with a missing `signer/stints.*` hid a rollback** to before the first start, which only the memo could show. The record is now checked against it first.
+- **A running machine took its twin's fence for a reboot.** `TestTwinsAreNoticed` failed so. The original recovered unattended at the very height from which the twin was free to sign, and never said that its key ran twice.
+  The twin saw its votes, sat out, and got another fence, four times in three seconds. Such a record now counts as lost, and a run that is ousted twice stays silent.
+  To stay silent at once would strand a fail-back that a laggard and a liar had made current below the spare's fence.
+  A machine that still owes its fence cannot tell a twin's from one of its own earlier runs, so it notices a twin only by its votes, as before.
 
 ## What is left
 

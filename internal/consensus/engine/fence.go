@@ -45,6 +45,12 @@ func (f *fenceRequests) add(validator int, request fenceRequest) {
 	f.byValidator[validator] = request
 }
 
+func (f *fenceRequests) of(validator int) fenceRequest {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.byValidator[validator]
+}
+
 // next returns the fence whose request the precommits for a manifest carry. Each slot has the first claim at
 // the heights that it leaves as a remainder, so the honest agree there whatever a liar has asked of some of them.
 func (f *fenceRequests) next(m *format.Manifest, slots int) (_ format.Fence, found bool) {
@@ -136,6 +142,7 @@ func (v *voter) heedFence() error {
 		v.setFencing(fencing{Known: fence.Height})
 		return v.noteRecord()
 	}
+	v.heedTwin(fence)
 	v.dropMemo()
 	return nil
 }

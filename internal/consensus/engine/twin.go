@@ -1,0 +1,32 @@
+package engine
+
+import (
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/consensus/signer"
+)
+
+// This file is for a machine that sees the chain record another's start of its key while it runs.
+//
+// That is no fail-back, since nobody has stopped the other machine, which signs from the height above its fence.
+// To recover at that height, as after a reboot, would have both vote there. So the record counts as lost,
+// as it would once the other's first vote had arrived, and the key signs again only above a fence of its own.
+
+// maxOustings is how often a run may lose its key to another machine. It takes the key back once, since the other may
+// have stopped meanwhile. If that takes it again, both are running, and one must give way or they would take turns for ever.
+const maxOustings = 2
+
+const whyOusted = "another machine keeps taking the key over, so this one stays silent: stop one of the two, and restart this one if it is to vote"
+
+// heedTwin takes a fence that the memo does not know.
+func (v *voter) heedTwin(fence format.Fence) {
+	// While a request of this machine is open, the fence may be the answer to that, or to one of its earlier runs.
+	if asked := v.requests.of(v.self).above; v.fencing.Owed > 0 || asked > 0 && asked >= v.fencing.Known {
+		return
+	}
+	if found, greeted := v.engine.found(); v.fencedIn == v.notedStint || greeted && fence.Height > found {
+		v.checkRecord(signer.Position{Height: fence.Height + 1})
+		if v.oustings++; v.oustings == maxOustings {
+			v.engine.log.Error(whyOusted)
+		}
+	}
+}
