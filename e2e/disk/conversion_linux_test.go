@@ -31,6 +31,9 @@ func TestFaultsDuringTheUpgradeOfAStateInPagesLoseNothing(t *testing.T) {
 	upgradeAmongFaults(t, legacy{release: Format3Release, paged: true})
 }
 
+// checkedHeights is how many of the last inherited heights are read from a node that is no archive.
+const checkedHeights = 50
+
 // A legacy says which release has made a home, and how.
 type legacy struct {
 	release        func() (string, error)
@@ -64,6 +67,9 @@ func bequeath(t *testing.T, l legacy) (patient, *Books) {
 	b := &Books{Network: n}
 	stop := b.KeepPaying()
 	b.AwaitMore(200)
+	// The chain does not wait long for its applications' first start, and until that certifies no state of theirs that could be read.
+	v.AwaitHeight(n.Highest() + checkedHeights)
+	b.AwaitMore(20)
 	stop()
 	b.CheckNewest(v) // Its applications have then committed every payment's height. A later replay might skip the last.
 	StopCleanly(v)
@@ -95,7 +101,7 @@ func upgradeAmongFaults(t *testing.T, l legacy) {
 	stop()
 	w.awaitWhole()
 	stopAsking()
-	for height := last; height > 0 && (l.archive || height+50 > last); height-- {
+	for height := last; height > 0 && (l.archive || height+checkedHeights > last); height-- {
 		b.CheckState(p.Client, height)
 	}
 	b.CheckRecovered(p.Node)
