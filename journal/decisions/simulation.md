@@ -85,7 +85,7 @@ round, a block or an order of messages. The same halt then fell to 10 seeds of 5
 | The furthest votes not passed on | no progress | 2,041 |
 | A later vote that does not stand in for an earlier one | no progress | 22 |
 | A signature that leaves before its record is synced | a double signature | 431 |
-| A lock that a restart forgets | two possible certificates | 6,331 |
+| A lock that a restart forgets | two possible certificates | 6,331; now scripted in `TestLocksOutlastARestart` |
 
 The auditor has its own copy of the drawing of proposers, so that a mistake there is not its own too.
 
