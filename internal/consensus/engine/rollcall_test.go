@@ -91,6 +91,7 @@ func TestAnAbsentProposerCostsOneTrip(t *testing.T) {
 
 func TestNobodyIsAbsentIfEveryDiskStutters(t *testing.T) {
 	onRig(t, slices.Repeat([]int64{1}, 7), func(t *testing.T, r *rig) {
+		synctest.Wait()                                                                          // Some are still saving the height at which the rig returned, and would count their syncs out of step.
 		r.strike(fault{saving: []time.Duration{0, 0, 300 * time.Millisecond}}, 1, 2, 3, 4, 5, 6) // and one to watch
 		r.watch(2 * time.Second)
 		for _, h := range r.watch(10 * time.Second) {
