@@ -81,3 +81,17 @@ No test with real processes or a real clock runs under the race detector in the 
 ## The words
 
 A search of the added lines and of the commit messages found no path of a machine and no reference to anything outside the project. It did find one outside label in the journal, and one sentence of a diary in the documents. Both have been removed.
+
+## After the first whole run of the gate
+
+Two more tests failed there and were restaged. Another model, which had written neither change, read both and found them as strict.
+
+| Test | What was wrong with it | Change |
+|---|---|---|
+| `TestRestorePastABadPeer` | Its stand-in for the executor did not tell the lanes the height of a snapshot. That first mattered when the lanes began to serve decided cuts unchecked. | It tells them, as the executor does. |
+| `TestNobodyIsAbsentIfEveryDiskStutters` | It means disks that stall together. In 4 of 160 runs it failed, and in both that we traced, two validators were still saving a height when the fault began, and so stalled one sync out of step. The rig had that race at ee4f8228 too. | It lets all finish first, and then passed 320 of 320. |
+
+The second shows something about the product that no test bounds: disks that stall for 300 ms out of step with each other can cost a round.
+
+That reader also went through `engine/twin.go`, and saw no new way to sign twice. Two live machines with one key can still count each other's start as a reboot: when one owes or has asked for its fence, and when a greeting shows the other's start before the chain does.
+Each then notices the other only by its votes. Neither case has been staged.
