@@ -71,9 +71,11 @@ hidden byte k;
 
 #ifdef SLOW_CLOCK
 #define WIPES 0
+#define cameBack skip
 #define CLOCK (used >> 1 & 1 -> highest(used) + 1 : 1)
 #else
 #define WIPES (PEERS > 2 -> 1 : 2)
+#define cameBack reached("a wiped peer comes back")
 #define CLOCK (highest(used) + 1)
 #endif
 
@@ -197,7 +199,7 @@ inline decide(whom) {
 	height++;
 	printf("height %d is decided, with a fence for %d\n", height, whom);
 	when(whom == PEERS, fences = fences | 1 << height; mark[height] = askedMark; asked = 0; askedMark = 0);
-	when(whom < PEERS, reached("a wiped peer comes back"); p[whom % PEERS].waits = 0; p[whom % PEERS].fence = height; p[whom % PEERS].tip = height)
+	when(whom < PEERS, cameBack; p[whom % PEERS].waits = 0; p[whom % PEERS].fence = height; p[whom % PEERS].tip = height)
 }
 
 /* No machine follows the last run, so nothing is gained by its return. */
