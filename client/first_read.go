@@ -20,6 +20,9 @@ func (c *Client) orient(ctx context.Context, o ReadOptions) error {
 			return c.sync(ctx, own)
 		}
 		c.SeekLinks(ctx, own)
+		if err := c.checkRivals(ctx); err != nil {
+			return err
+		}
 		c.linksSought.Store(ctx.Err() == nil)
 		return nil
 	})

@@ -11,7 +11,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	ts "tidewater.example/megablock/internal/base/typescripttest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
@@ -253,22 +252,5 @@ func TestLinksThatDisplaceAForksRetireItsKeys(t *testing.T) {
 	must.Do(c.verifier.Links(0, fork.links...))
 	if got, err := c.Roots(t.Context(), ReadOptions{Height: 5, Route: Route{Entry: []int{0}}}); err == nil || len(c.Charters()) != 2 {
 		t.Errorf("got %+v, %v, with %d charters", got, err, len(c.Charters()))
-	}
-}
-
-// The fork has handed its power to a key of its own, so the true links cannot displace its link. Nothing tells the client which chain is true.
-func TestAForkWithKeysOfItsOwnFoolsNoClientThatReachesAValidator(t *testing.T) {
-	bug := knownbug.Expect(t, "a new client follows a fork of retired keys that answers first")
-	d := newDynastyOf4()
-	fork := &dynasty{Book: genesis.NewBook(d.Genesis()), format: genesis.Format4, rotates: true}
-	fork.amend(100, 1, 1, 1, 10)
-	forger := chronicler{dynasty: fork, tx: d.useReference(newKey(0), false)}.proving()
-	c := must.Get(New(Config{Genesis: d.Genesis(), Dir: t.TempDir(), Endpoints: []Endpoint{
-		{URL: forger.serve(t)}, {URL: chronicler{dynasty: d, pruned: true}.serve(t), Validator: d.Genesis().Validators[1].Name},
-	}}))
-	defer c.Close()
-	must.Do(c.verifier.Links(0, fork.links...))
-	if _, err := c.Roots(t.Context(), ReadOptions{Height: 5, Route: Route{Entry: []int{0}}}); err == nil {
-		bug.Errorf("it takes the fork's height")
 	}
 }

@@ -125,6 +125,9 @@ func (c *Client) takeLinks(ctx context.Context, l *link, least format.Height) (*
 		return nil, err
 	}
 	if err = c.verifier.Links(first, response.Msg.GetLinks()...); len(c.verifier.Charters()) == first {
+		if _, newest, ok := provenCharter(response.Msg); err != nil || ok && c.verifier.book.Find(newest) == nil {
+			l.differs.Store(true)
+		}
 		c.reconsider(ctx, l, response.Msg)
 	}
 	return response.Msg, err

@@ -50,6 +50,10 @@ type link struct {
 	// mu guards session and its queues. A shard's lock may be held already.
 	mu      sync.Mutex
 	session *session // nil until needed, and after a failure
+
+	// origin reaches the URL that the endpoint began with, wherever a charter has moved it.
+	origin  func() apiv1connect.NodeServiceClient
+	differs atomic.Bool // it has named or shown a charter that does not follow the client's
 }
 
 // A session is the life of one submit stream.

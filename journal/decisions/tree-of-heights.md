@@ -43,6 +43,18 @@ A model-run test against a real fork found them in the Go client. Each has a tes
 - When a validator's links displaced a fork's, the call still failed, and nobody verified that validator's certificate. So the client held all true charters, but took the old keys for today's. It now verifies it.
 - `Lookup` panicked when nobody proved a receipt's height. It now gives the reason.
 
+## Two chains of links
+
+The same test then gave the fork keys of its own. Its links could no longer be displaced, so a new client followed whichever chain answered first. A link with a later time than the true ones does the same.
+
+No rule can pick the true chain, so the Go client now refuses both. Before its first answer it fetches the links of each endpoint that may differ, into a second verifier, and fails for good if neither chain voids the other.
+It saves no link until then, or the next run would trust the fork. Links that an earlier run has saved are never questioned, so retired keys cannot stop a client that has them.
+
+- If the new links change the validators, it asks every endpoint, at the URL that it began with, since a fork's roster chooses the weights and the URLs. That first answer can wait 3 s for a silent endpoint.
+- Otherwise it asks only those that have shown something else. So an ordinary start costs no call.
+- An endpoint that cannot show its links within those 3 s counts as out of reach.
+- The TypeScript client has no such comparison. It took none of 4 forged receipts, which is too few to call it safe.
+
 ## What stays
 
 The polls stay for networks that have not passed format 4. A client that reaches only retired keys, and has saved no later link, cannot be helped.

@@ -11,7 +11,7 @@ Most chains were begun by ee4f8228, upgraded at a halt height, and then passed `
 **A fork with new keys of its own fools a new client that also has honest endpoints.** A second network with the same keys and genesis stood in for a thief of retired keys. It replaced three validators' keys, and settled a payment.
 The true chain then replaced all four. A new Go client with the fork's archive and all four true validators as its endpoints took the fork's receipt in 6 of 32 runs, and in 7 of 16 beside one true validator. The command took it in 1 of 8, and TypeScript in none of 4.
 Without the fork's own change of keys, none of 20 Go clients took it. By a reading of the code, whichever endpoint shows its links first wins, and the conflict with the other links is dropped without an error.
-This was found with the two fixes of adcc018d in place, and was open when the tests ended. It was not compared with ee4f8228.
+This was found with the two fixes of adcc018d in place, and was open when the tests ended. It was not compared with ee4f8228. The Go client [now refuses both chains](../decisions/tree-of-heights.md#two-chains-of-links).
 
 **A new client took a fork's receipt although it had fetched the true charters** (9f7a45e8). With the fork and one true validator as endpoints, that happened in 9 of 16 runs, and with all four validators in none of 16.
 The true links had displaced the fork's, but no certificate had shown them to be in force. With the fix of adcc018d it happened in none of 12.

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
+)
+
+// forkOf returns a chain that the founders' keys have made, and whose link the true one cannot displace.
+func forkOf(d *dynasty, ownKeys bool) *dynasty {
+	fork := &dynasty{Book: genesis.NewBook(d.Genesis()), format: genesis.Format4, rotates: ownKeys, time: 1000, signers: []int{0}}
+	if ownKeys {
+		fork.amend(100, 1, 1, 1, 10)
+	} else {
+		fork.amend(100)
+	}
+	fork.signers = nil
+	return fork
+}
+
+// forkedConfig names a fork's node, as the validator that has the power there, and then a true one.
+func forkedConfig(t *testing.T, d, fork *dynasty) Config {
+	forger, validators := chronicler{dynasty: fork, tx: d.useReference(newKey(0), false)}.proving(), d.Genesis().Validators
+	return Config{Genesis: d.Genesis(), Dir: t.TempDir(), Endpoints: []Endpoint{
+		{URL: forger.serve(t), Validator: validators[3].Name}, {URL: chronicler{dynasty: d, pruned: true}.serve(t), Validator: validators[1].Name},
+	}}
+}
+
+// Nothing tells the client which chain is true. The fork's link has come first.
+func TestAForkWithKeysOfItsOwnFoolsNoClientThatReachesAValidator(t *testing.T) {
+	for name, c := range map[string]struct {
+		ownKeys bool
+		height  format.Height
+	}{"a past height": {true, 5}, "the newest": {true, 0}, "a later link that changes no key": {false, 5}} {
+		t.Run(name, func(t *testing.T) {
+			d := newDynastyOf4()
+			fork := forkOf(d, c.ownKeys)
+			config := forkedConfig(t, d, fork)
+			client := must.Get(New(config))
+			defer client.Close()
+			must.Do(client.verifier.Links(0, fork.links...))
+			for range 2 {
+				_, err := client.Roots(t.Context(), ReadOptions{Height: c.height, Route: Route{Entry: []int{0}}})
+				if !errors.Is(err, ErrUnverifiable) || !strings.Contains(err.Error(), "two chains") {
+					t.Errorf("the fork's height gives %v", err)
+				}
+			}
+			if saved := must.Get(os.ReadDir(config.Dir)); len(saved) > 0 {
+				t.Errorf("it has saved %v", saved)
+			}
+		})
+	}
+}
+
+func TestAForkStopsNoClientThatHasSavedTheTrueLinks(t *testing.T) {
+	d := newDynastyOf4()
+	config := forkedConfig(t, d, forkOf(d, true))
+	both := config.Endpoints
+	for _, config.Endpoints = range [][]Endpoint{slices.Concat(both[1:], both[1:]), both} {
+		client := must.Get(New(config))
+		got, err := client.Roots(t.Context(), ReadOptions{})
+		if client.Close(); err != nil || got.Manifest.Root != d.manifest(500, nil).Root {
+			t.Fatalf("got %+v, %v", got, err)
+		}
+	}
+}
+
+func TestAForkAtTheURLOfAFounderFoolsNoClientThatReachesAValidator(t *testing.T) {
+	d := newDynastyOf4()
+	fork := forkOf(d, true)
+	g, _ := d.amid(t, chronicler{pruned: true})
+	g.Validators[3].API = chronicler{dynasty: fork}.serve(t)
+	client := must.Get(New(Config{Genesis: &g, Dir: t.TempDir()}))
+	defer client.Close()
+	must.Do(client.verifier.Links(0, fork.links...))
+	if _, err := client.Roots(t.Context(), ReadOptions{}); err == nil || !strings.Contains(err.Error(), "two chains") {
+		t.Errorf("got %v", err)
+	}
+}
