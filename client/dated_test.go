@@ -151,6 +151,7 @@ type chronicler struct {
 	used    bool                // by the row
 	far     bool                // it shows its roots and its history after others do
 	proof   *format.HeightProof // of height 5, if it has one
+	asked   func(first uint32)  // unless nil, is called before it gives its links
 	fifth   *format.Manifest    // unless nil, what it shows at height 5 whatever the newest charter
 }
 
@@ -168,6 +169,9 @@ func prunedRefusal() error {
 }
 
 func (c chronicler) GetLinks(_ context.Context, r *connect.Request[apiv1.GetLinksRequest]) (*connect.Response[apiv1.GetLinksResponse], error) {
+	if c.asked != nil {
+		c.asked(r.Msg.GetFirst())
+	}
 	reply := &apiv1.GetLinksResponse{Links: c.links[min(int(r.Msg.GetFirst()), len(c.links)):], Height: 500, Certificate: c.certify(c.manifest(500, nil)), Head: plainHead}
 	if hash := c.Newest().Hash(); len(c.links) > 0 {
 		reply.NodeHashes, reply.Head = append(make([]byte, len(hash)), hash[:]...), nil

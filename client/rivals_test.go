@@ -5,11 +5,14 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
+	ts "tidewater.example/megablock/internal/base/typescripttest"
 )
 
 // forkOf returns a chain that the founders' keys have made, and whose link the true one cannot displace.
@@ -81,5 +84,22 @@ func TestAForkAtTheURLOfAFounderFoolsNoClientThatReachesAValidator(t *testing.T)
 	must.Do(client.verifier.Links(0, fork.links...))
 	if _, err := client.Roots(t.Context(), ReadOptions{}); err == nil || !strings.Contains(err.Error(), "two chains") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAForkWithKeysOfItsOwnFoolsNoTypeScriptClientThatReachesAValidator(t *testing.T) {
+	d, followed := newDynastyOf4(), make(chan struct{})
+	release := sync.OnceFunc(func() { close(followed) })
+	defer release()
+	forger := chronicler{dynasty: forkOf(d, true), tx: d.useReference(newKey(0), false)}.proving()
+	forger.asked = func(first uint32) {
+		if first > 0 {
+			release()
+		}
+	}
+	g, urls := d.amid(t, chronicler{pruned: true, asked: func(uint32) { <-followed }})
+	answer := ts.Answer(t, &g, 0, ts.Question{"roots", 5, 120_000, []string{forger.serve(t), urls[1]}})
+	if bug := knownbug.Expect(t, "a new TypeScript client follows a fork of retired keys that answers first"); strings.Contains(answer, forger.shown().Root.String()) {
+		bug.Errorf("it takes the fork's height")
 	}
 }

@@ -53,7 +53,7 @@ It saves no link until then, or the next run would trust the fork. Links that an
 - If the new links change the validators, it asks every endpoint, at the URL that it began with, since a fork's roster chooses the weights and the URLs. That first answer can wait 3 s for a silent endpoint.
 - Otherwise it asks only those that have shown something else. So an ordinary start costs no call.
 - An endpoint that cannot show its links within those 3 s counts as out of reach.
-- The TypeScript client has no such comparison. It took none of 4 forged receipts, which is too few to call it safe.
+- The TypeScript client has no such comparison. It took none of 8 forged receipts from a real fork, but it does take a mock fork's height, so that is a known issue.
 
 ## What stays
 

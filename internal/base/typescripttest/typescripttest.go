@@ -77,6 +77,11 @@ func Concludes(t *testing.T, pattern string, g *genesis.Genesis, first int, q Qu
 	})
 }
 
+// Answer returns what [Concludes] matches.
+func Answer(t *testing.T, g *genesis.Genesis, first int, q Question) string {
+	return ask(t, g, q, first)[0]
+}
+
 // Number returns the answer to a question for a figure.
 func Number(t *testing.T, g *genesis.Genesis, q Question) int {
 	return must.Get(strconv.Atoi(ask(t, g, q, 0)[0]))
