@@ -31,6 +31,7 @@ func (c *Client) orient(ctx context.Context, o ReadOptions) error {
 // SeekLinks asks over a third of the power for the newest charter. It asks nobody twice and blames nobody, and takes at most
 // one try's time, or half of what the read has. Unlike [Client.Terms] it needs no chain that goes on, and proves nothing complete.
 func (c *Client) SeekLinks(ctx context.Context, o ReadOptions) {
+	c.learning.Store(true)
 	patience := max(o.Route.Retry.or(c.retry).timeout(), defaultAfter)
 	if deadline, ok := ctx.Deadline(); ok {
 		patience = min(patience, time.Until(deadline)/2)

@@ -28,7 +28,7 @@ type outset struct {
 func newestEra(book *genesis.Book) format.Height { return book.Era(math.MaxUint64).Start }
 
 // checkRivals fails, now and ever after, if an endpoint has a chain that contradicts the links which this run has learnt.
-// Until it has passed, no link is saved. An endpoint that stays silent for [linkPatience] is left out.
+// From the first search until it has passed, no link is saved. An endpoint that stays silent for [linkPatience] is left out.
 func (c *Client) checkRivals(ctx context.Context) error {
 	if c.unrivalled.Load() {
 		return nil
@@ -49,6 +49,7 @@ func (c *Client) checkRivals(ctx context.Context) error {
 	}
 	if err := calls.Wait(); err != nil {
 		c.forked.Store(&err)
+		c.seating.dir.forget(c.outset.charters) // A call before the first search may have saved it, and the next run stops at a gap.
 	}
 	if err := c.forked.Load(); err != nil {
 		return *err
