@@ -22,6 +22,7 @@
 - [charter](charter.md): The charter, the council and the table of rows
 - [cheap-returns](cheap-returns.md): A return must cost less than the absence
 - [checker](checker.md): The checker
+- [client-records](client-records.md): The client's last percent
 - [client-routing](client-routing.md): Where a client sends, and when it sends again
 - [client-survey](client-survey.md): How a client learns that a transaction is lost
 - [client-trust](client-trust.md): What a client believes
@@ -33,17 +34,25 @@
 - [door](door.md): The door: one pace for each lane, and turns in front of it
 - [doubt](doubt.md): Doubt: whose complaint counts
 - [early-build](early-build.md): Building the next megablock during the vote
+- [evm](evm.md): Solidity: several EVMs, and bundles across them
 - [executor](executor.md): The executor: a tree of steps, and a node that waits for no application
 - [extreme-inputs](extreme-inputs.md): Random tests with extreme inputs, in the checks
+- [fences-in-the-chain](fences-in-the-chain.md): The chain remembers that a key has moved
+- [fixed-cost](fixed-cost.md): What a validator costs before its first transaction
 - [flaky-tests](flaky-tests.md): Tests that fail by chance, and rules that no test holds
+- [flat-calls](flat-calls.md): One flat form for a segment and its results
 - [format-3](format-3.md): Charter format 3
+- [format-4](format-4.md): Charter format 4: additions, and a head with named parts
+- [gate](gate.md): A gate that runs each test once
 - [generator](generator.md): A generator that is not the limit
 - [guides](guides.md): Guides and alerts
 - [hand-offs](hand-offs.md): Hand-offs at the peak
 - [hiccups](hiccups.md): The bundles' gate: a hiccup is no surge
 - [histories](histories.md): An account's history
 - [holdings](holdings.md): Holdings, in place of polls
+- [idempotency-keys](idempotency-keys.md): Idempotency keys
 - [isolation](isolation.md): Keeping a slow application from the others
+- [keeping-up](keeping-up.md): A validator that trails
 - [kit-api](kit-api.md): What an author writes
 - [kit-rules](kit-rules.md): How the kit changes its own results
 - [kit-speed](kit-speed.md): The speed of executing and sealing
@@ -55,6 +64,7 @@
 - [log-of-leaves](log-of-leaves.md): Old proofs from a log of changed leaves
 - [lost-rounds](lost-rounds.md): How a third cost honest proposers their rounds
 - [manual](manual.md): The manual: mechanisms and limits, and not every rule of the code
+- [measured-speed](measured-speed.md): Measuring the speed and the capacity, so that nobody sets them
 - [mesh](mesh.md): The mesh: connections, and knowing who is up
 - [model](model.md): A model of the engine as it is
 - [money](money.md): Where the money is, in twelve applications
@@ -64,18 +74,22 @@
 - [node-cpu](node-cpu.md): What a transaction costs the node
 - [one-signature](one-signature.md): One signature for many transactions
 - [owed-signatures](owed-signatures.md): Signatures that a starved voter owes
+- [own-core](own-core.md): A consensus core of our own
 - [own-less](own-less.md): What of our own earns its place?
 - [pacing](pacing.md): The block interval, and dead proposers
 - [packets](packets.md): Batches leave with the votes
 - [page](page.md): A page that a busy validator can afford
 - [pages](pages.md): State on disk, in pages
+- [patches-and-redo-log](patches-and-redo-log.md): Patches, a redo log, and ways through pages
 - [polls](polls.md): Polls: taking withheld data out of the round
+- [postings](postings.md): Postings: transfers on all cores
 - [prices](prices.md): A new network's prices: sell only the reserve
 - [probation](probation.md): A faulty third under load
 - [processes](processes.md): One node, thirteen processes
 - [proposers](proposers.md): Who proposes, and what an absent proposer costs
 - [pull-scheduler](pull-scheduler.md): One pure scheduler chooses whom to ask for history
 - [quick-returns](quick-returns.md): A third's return, read from 100 machines
+- [ranges](ranges.md): Ranges of a state
 - [rate-under-refusals](rate-under-refusals.md): Settling all that a network can while it refuses
 - [rations](rations.md): Rations: a flood of singles on one application
 - [reads](reads.md): What answers may cost, and who may ask
@@ -86,6 +100,7 @@
 - [reloading](reloading.md): Changing who may connect without a restart
 - [replay-or-snapshot](replay-or-snapshot.md): Replay or snapshot
 - [replay-speed](replay-speed.md): The speed of a replay
+- [replica-state-machine](replica-state-machine.md): The replica's driver is a state machine
 - [returning](returning.md): Returning validators, and stalls that are everywhere
 - [rolled-back-disk](rolled-back-disk.md): A rolled-back disk: a memo, five sixths, and a recovery that needs no operator
 - [roofline](roofline.md): The roofline, and what has moved it
@@ -94,6 +109,7 @@
 - [scheduler](scheduler.md): One scheduler for a height
 - [schemas](schemas.md): Schemas
 - [scouting](scouting.md): What a bundle costs its proposer
+- [serial-numbers](serial-numbers.md): Serial numbers for deals, lots and invoices
 - [shares](shares.md): Shares: an assured rate for each application, and a short queue beyond it
 - [signatures](signatures.md): Verifying signatures
 - [signer](signer.md): Never signing twice
@@ -112,7 +128,10 @@
 - [terms](terms.md): Terms, vouching, and what a failed round costs
 - [test-tiers](test-tiers.md): Tests in tiers
 - [transaction-forms](transaction-forms.md): Sections, seals and paths in a transaction
+- [tree-of-heights](tree-of-heights.md): A tree of heights under the node's root
 - [trial](trial.md): The trial: one judge for one machine and for a hundred
 - [turns](turns.md): Whose bundle goes next
 - [upgrades](upgrades.md): Heights from before an upgrade
+- [vector-verifier](vector-verifier.md): Checking signatures in eight lanes
 - [wants-and-inventories](wants-and-inventories.md): One list of wants, and inventories that say whom to ask
+- [watch](watch.md): Watching many accounts

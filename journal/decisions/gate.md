@@ -64,3 +64,9 @@ They now run a build of the node that starts those five seconds only when the te
 | `TestReadingASmallMegablockTakesLittleMemory`, at a load of 330 | Probably the load, since it passed at about 80. One of the three voters that it needs kept voting nil on the traitor's 33 MB. It stages its attack in real time, so it is now a quiet test. |
 
 One surprise: Linux shares the cores between sessions first, and applies the idle policy only within each. Beside busy programs of other sessions, a job in fake time got a third of a core or less. The gate needs the machine to itself to keep its time.
+
+## The first whole run on a machine that was nearly quiet
+
+At adcc67cb, in a fresh clone on 28 cores, it took 1,137 s, with the models, the release and the planted bugs. It used 21,000 s of CPU, of which the simulation took 6,100 and the other plain tests 7,500.
+The tests that need quiet cores took the last 214 s. Of 3,125 tests two failed, and [both were wrong themselves](../runs/changed-tests-after-ee4f8228.md#after-the-first-whole-run-of-the-gate).
+Two of the engine's tests take about 400 s each on one core, so they must start first. `.ci/times` now has this run's times.

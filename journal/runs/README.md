@@ -12,6 +12,7 @@
 - [changed-tests-after-5083a1bd](changed-tests-after-5083a1bd.md): The tests and promises that changed after 5083a1bd
 - [changed-tests-after-9270abea](changed-tests-after-9270abea.md): A second reading after 9270abea
 - [changed-tests-after-99a5c866](changed-tests-after-99a5c866.md): A third reading of the changed tests
+- [changed-tests-after-ee4f8228](changed-tests-after-ee4f8228.md): The tests that changed after ee4f8228
 - [changed-tests](changed-tests.md): A second reading of every test that changed after be37683
 - [clients-and-books-scripts](clients-and-books-scripts.md): The scripts of the clients' and the books' finds, before and after
 - [cost-of-the-fixes-after-5083a1bd](cost-of-the-fixes-after-5083a1bd.md): What the fixes after 5083a1bd cost in speed
@@ -36,6 +37,9 @@
 - [tests-at-35f00689](tests-at-35f00689.md): Tests at 35f00689, and of the fixes after it
 - [tests-at-720fe602](tests-at-720fe602.md): Tests at 720fe602, and of the fixes after it
 - [tests-at-9270abea](tests-at-9270abea.md): Tests at 9270abea, and of the fixes after it
+- [tests-of-format-4](tests-of-format-4.md): Tests of format 4 from the outside
 - [tests-of-the-fixes-after-5083a1bd](tests-of-the-fixes-after-5083a1bd.md): New tests of 5083a1bd, and tests of the fixes that followed
+- [vector-bounds](vector-bounds.md): A second proof of the vector verifier's bounds
+- [where-the-time-goes](where-the-time-goes.md): Where the time goes on 100 machines
 - [with-shares](with-shares.md): One machine, with shares at the door
 - [withhold-and-power](withhold-and-power.md): Why `withhold` and `power` collapsed on 100 machines

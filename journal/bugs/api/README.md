@@ -27,3 +27,4 @@
 - [strangers-crowd-out-members](strangers-crowd-out-members.md): Strangers with many addresses could close a member's connections
 - [stream-open-for-40-seconds](stream-open-for-40-seconds.md): A stream of submissions stayed open for over 40 s
 - [tokens-were-guessed-freely](tokens-were-guessed-freely.md): A wrong token cost no more than any other call
+- [untrue-words](untrue-words.md): Nodes, their page and the commands said things that were not true

@@ -24,6 +24,7 @@
 - [one-url-stopped-every-client](one-url-stopped-every-client.md): One operator's malformed URL kept every client from starting
 - [past-quorum-forged-a-reference](past-quorum-forged-a-reference.md): A past quorum forged the fate of today's reference
 - [reference-missed-a-known-fate](reference-missed-a-known-fate.md): `reference` missed fates that were known
+- [references-ended-in-limbo](references-ended-in-limbo.md): Payments with references ended in limbo
 - [retired-keys-forged-their-time](retired-keys-forged-their-time.md): Retired keys could forge any height of their time
 - [searches-for-links-piled-up](searches-for-links-piled-up.md): A second of lies stalled a Go client's subscriptions for minutes
 - [signing-by-an-old-height](signing-by-an-old-height.md): A client could sign for heights that were pruned, and never learn the fate

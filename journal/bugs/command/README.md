@@ -48,6 +48,7 @@
 - [small-slips](small-slips.md): Four smaller slips in what users type
 - [statement-cut-by-the-timeout](statement-cut-by-the-timeout.md): The network's timeout cut a long statement short
 - [statement-lacked-a-holding](statement-lacked-a-holding.md): A reconciled statement left out a bond
+- [statement-lacked-rows-that-cancel](statement-lacked-rows-that-cancel.md): A statement was reconciled although movements were gone
 - [statement-outside-the-index](statement-outside-the-index.md): A statement gave another time's balance
 - [statement-showed-anothers-reference](statement-showed-anothers-reference.md): A statement showed another party's reference on a debit
 - [status-and-init-slips](status-and-init-slips.md): Three slips of `status` and `init`

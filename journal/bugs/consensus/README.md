@@ -53,6 +53,7 @@
 - [retiring-key-vouches](retiring-key-vouches.md): A key in its last height vouched for its successor, and the chain forked
 - [rollback-that-nobody-shows](rollback-that-nobody-shows.md): A rolled-back key signed again what no witness showed
 - [rolled-back-disk](rolled-back-disk.md): A validator whose disk was rolled back signed twice before its witness had answered
+- [roster-that-returns](roster-that-returns.md): A returning validator panicked once a roster had changed and changed back
 - [said-voting-and-cast-no-vote](said-voting-and-cast-no-vote.md): A validator said that it voted, and cast no vote for 15 s
 - [second-keys-equivocation-unreported](second-keys-equivocation-unreported.md): An equivocation by a validator's next key was not reported
 - [session-ended-without-a-reason](session-ended-without-a-reason.md): A node that learnt of an era late stopped "without a reason"

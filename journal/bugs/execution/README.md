@@ -5,6 +5,7 @@
 - [alarm-waits-for-every-segment](alarm-waits-for-every-segment.md): A dissenter's alarm, and its return to voting, waited a second for every segment of the height
 - [archive-stayed-out-without-snapshots](archive-stayed-out-without-snapshots.md): Beside one application without snapshots, an archive that was long away never came back
 - [archive-waited-for-a-dead-application](archive-waited-for-a-dead-application.md): An archive that was long away stayed out while one of its applications was down
+- [busy-application-starves-bundles](busy-application-starves-bundles.md): An application that singles kept busy ran no bundle
 - [dead-application-before-the-first-height](dead-application-before-the-first-height.md): An application that was down before the first height stopped all the others
 - [dispute-filled-the-disk](dispute-filled-the-disk.md): During a dispute, one faulty proposer could fill every validator's disk
 - [dispute-outlived-an-upgrade](dispute-outlived-an-upgrade.md): Under quarantine, a bundle's dispute outlived a suspension and a second upgrade

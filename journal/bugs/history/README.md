@@ -66,6 +66,7 @@
 - [results-of-a-copy-that-is-down](results-of-a-copy-that-is-down.md): Nobody fetched or claimed the results of a copy that was down
 - [safe-to-go-on-too-soon](safe-to-go-on-too-soon.md): A node called it safe to empty the next disk while history was still on its way
 - [seed-cuts-a-followers-connection](seed-cuts-a-followers-connection.md): A seed made a distant follower cut its own connection
+- [slow-copy-never-leapt](slow-copy-never-leapt.md): A copy whose calls were slow stayed behind after a restart
 - [slow-peer-taken-to-have-pruned](slow-peer-taken-to-have-pruned.md): A peer that was still sending a height counted as having pruned it, and an archive skipped those states for good
 - [slow-replay-took-no-snapshot](slow-replay-took-no-snapshot.md): A slow application's replay never gave way to a snapshot
 - [small-retention-prunes-too-much](small-retention-prunes-too-much.md): A small retention in bytes lost most of its receipts to one file of the batch log

@@ -7,6 +7,7 @@
 - [expired-hand-offs-filled-a-lane](expired-hand-offs-filled-a-lane.md): Expired hand-offs used up an honest lane's room at its peers
 - [far-links-never-open](far-links-never-open.md): No link was made over delays of more than 1.25 s
 - [far-links-reset-each-other](far-links-reset-each-other.md): The two ends of a far link reset each other for ever
+- [flooded-lane](flooded-lane.md): A validator that flooded its own lane delayed other applications
 - [hand-off-keeps-its-message](hand-off-keeps-its-message.md): An admitted transaction kept its whole message in memory
 - [lane-outruns-its-links](lane-outruns-its-links.md): A lane admitted more than its links carry
 - [lane-sent-again-without-limit](lane-sent-again-without-limit.md): A peer could have a whole lane sent again ten times a second

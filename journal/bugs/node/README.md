@@ -40,6 +40,7 @@
 - [orphans-as-process-one](orphans-as-process-one.md): As process 1 of a container, the node reaped no orphans
 - [outage-shut-an-open-follower](outage-shut-an-open-follower.md): In an outage, an open network's follower called everyone a stranger
 - [pass-outlived-its-member](pass-outlived-its-member.md): A removed member's follower read and submitted for 90 days
+- [proxies-and-outages](proxies-and-outages.md): Proxies, balancers and slow starts
 - [reload-in-part](reload-in-part.md): A faulty configuration was applied in part, and a newly listed certificate stayed refused
 - [reopening-read-the-files-anew](reopening-read-the-files-anew.md): A correction of a config ended nodes, or kept them away
 - [reserve-ignored-await-archive](reserve-ignored-await-archive.md): After a full disk, turning `await_archive` off did not let the node start

@@ -3,6 +3,7 @@
 <!-- Generated by journal/index. -->
 
 - [chance-and-silent-skips](chance-and-silent-skips.md): Tests that could fail by chance, or pass without running
+- [checker-knew-no-full-table](checker-knew-no-full-table.md): The checker of `trial` was wrong in two ways, and a marked test could show no fix
 - [index-not-yet-built](index-not-yet-built.md): A test asked for a history before its node had an index
 - [liar-asked-beside-a-late-peer](liar-asked-beside-a-late-peer.md): A test of whom to ask depended on the machine's speed
 - [note-of-a-reused-inode](note-of-a-reused-inode.md): A test's file was written again by chance
