@@ -21,6 +21,7 @@
 - [every-workload-again](every-workload-again.md): The workloads again, at most three at a time
 - [every-workload](every-workload.md): The workloads' verdicts, and three versions in turn
 - [first-version](first-version.md): The first version
+- [format-4-against-ee4f8228](format-4-against-ee4f8228.md): Format 4 against ee4f8228, on one machine
 - [growth](growth.md): Growth in a long run
 - [handbook-walk](handbook-walk.md): A walk through the handbook
 - [hundred-machines](hundred-machines.md): The bad day on 100 machines, after terms and holdings
