@@ -16,8 +16,10 @@ builds:
   - { <<: *program, id: evm, dir: evm, main: ./cmd/megablock-evm, binary: megablock-evm }
 
 archives:
-  - builds_info: &stamped { owner: root, group: root, mode: 0755, mtime: "{{ .CommitDate }}" }
+  - ids: [megablock] # Programs come in the order in which their builds end, which varies, so the other is added as a file.
+    builds_info: &stamped { owner: root, group: root, mode: 0755, mtime: "{{ .CommitDate }}" }
     files:
+      - { src: "dist/evm_{{ .Os }}_{{ .Arch }}*/megablock-evm", strip_parent: true, info: *stamped }
       - { src: README.md, info: &text { <<: *stamped, mode: 0644 } }
       - { src: CHANGELOG.md, info: *text }
       - { src: deploy/megablock.service, info: *text }
