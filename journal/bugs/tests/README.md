@@ -2,6 +2,7 @@
 
 <!-- Generated by journal/index. -->
 
+- [archive-order](archive-order.md): Two releases of one commit had different archives
 - [chance-and-silent-skips](chance-and-silent-skips.md): Tests that could fail by chance, or pass without running
 - [checker-knew-no-full-table](checker-knew-no-full-table.md): The checker of `trial` was wrong in two ways, and a marked test could show no fix
 - [index-not-yet-built](index-not-yet-built.md): A test asked for a history before its node had an index
