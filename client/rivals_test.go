@@ -10,7 +10,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	ts "tidewater.example/megablock/internal/base/typescripttest"
 )
@@ -88,6 +87,8 @@ func TestAForkAtTheURLOfAFounderFoolsNoClientThatReachesAValidator(t *testing.T)
 }
 
 func TestAForkWithKeysOfItsOwnFoolsNoTypeScriptClientThatReachesAValidator(t *testing.T) {
+	cache := t.TempDir()
+	t.Setenv("XDG_CACHE_HOME", cache) // A link that an earlier run has saved is never questioned.
 	d, followed := newDynastyOf4(), make(chan struct{})
 	release := sync.OnceFunc(func() { close(followed) })
 	defer release()
@@ -99,7 +100,24 @@ func TestAForkWithKeysOfItsOwnFoolsNoTypeScriptClientThatReachesAValidator(t *te
 	}
 	g, urls := d.amid(t, chronicler{pruned: true, asked: func(uint32) { <-followed }})
 	answer := ts.Answer(t, &g, 0, ts.Question{"roots", 5, 120_000, []string{forger.serve(t), urls[1]}})
-	if bug := knownbug.Expect(t, "a new TypeScript client follows a fork of retired keys that answers first"); strings.Contains(answer, forger.shown().Root.String()) {
-		bug.Errorf("it takes the fork's height")
+	if strings.Contains(answer, forger.shown().Root.String()) || !strings.Contains(answer, "two chains") {
+		t.Errorf("the fork's height gives %s", answer)
+	}
+	if saved := must.Get(os.ReadDir(cache)); len(saved) > 0 {
+		t.Errorf("it has saved %v", saved)
+	}
+}
+
+func TestASilentEndpointStopsNoNewTypeScriptClient(t *testing.T) {
+	cache := t.TempDir()
+	t.Setenv("XDG_CACHE_HOME", cache)
+	d := newDynastyOf4()
+	g, urls := d.amid(t, chronicler{pruned: true})
+	silent := chronicler{dynasty: d, asked: func(uint32) { <-t.Context().Done() }}.serve(t)
+	if answer := ts.Answer(t, &g, 0, ts.Question{"roots", 0, 120_000, append(urls, silent)}); !strings.Contains(answer, `"height":500`) {
+		t.Errorf("got %s", answer)
+	}
+	if len(must.Get(os.ReadDir(cache))) == 0 {
+		t.Error("it has saved no link")
 	}
 }

@@ -53,7 +53,10 @@ It saves no link until then, or the next run would trust the fork. Links that an
 - If the new links change the validators, it asks every endpoint, at the URL that it began with, since a fork's roster chooses the weights and the URLs. That first answer can wait 3 s for a silent endpoint.
 - Otherwise it asks only those that have shown something else. So an ordinary start costs no call.
 - An endpoint that cannot show its links within those 3 s counts as out of reach.
-- The TypeScript client has no such comparison. It took none of 8 forged receipts from a real fork, but it does take a mock fork's height, so that is a known issue.
+
+The TypeScript client took none of 8 forged receipts from a real fork, but it did take a mock fork's height. It now makes the same comparison at the end of its first sync (`net/rivals.ts`), and throws `Forked`.
+`send` needs no sync, so it compares only if its receipt has brought new links. With one endpoint the client compares nothing. Unlike Go's, its wait does not shrink with a call's deadline, so a first call with less than 3 s can time out beside a silent endpoint. The comparison goes on, and serves the next call.
+Its test at first still failed after the fix: it shared the user's cache, where earlier runs had saved the fork's link. It now has its own.
 
 ## What stays
 

@@ -10,6 +10,15 @@ export class Forged extends Error {
   override name = "Forged";
 }
 
+/** A new client's endpoints show two valid chains of links, and nothing tells it which is the true one. All its later calls fail too. */
+export class Forked extends Forged {
+  override name = "Forked";
+
+  constructor(link: number) {
+    super(`the endpoints show two chains that part at link ${link}, so past validators' keys have forged one: name only endpoints that you trust`);
+  }
+}
+
 /** A node's refusal. One reaches the caller only once over a third of the power, or every endpoint, has given it. */
 export class Refused extends Error {
   override name = "Refused";

@@ -12,6 +12,7 @@ import { holderSignedExpiry, verifySignatures } from "../verify/history.js";
 import { type Receipt, type Verifier, verifyReceipt } from "../verify/verifier.js";
 import { explain, type Node } from "./node.js";
 import { Past } from "./past.js";
+import { Rivals } from "./rivals.js";
 import { avoidMs, type Router } from "./router.js";
 
 export const callMs = 10_000;
@@ -47,8 +48,11 @@ export class Chain {
   /** Those that a proof of their height has shown to be true. */
   readonly #proven = new WeakSet<Certificate>();
   readonly #past = new Past(this);
+  readonly #rivals: Rivals;
 
-  constructor(readonly verifier: Verifier, readonly router: Router) {}
+  constructor(readonly verifier: Verifier, readonly router: Router) {
+    this.#rivals = new Rivals(verifier, router, patienceMs);
+  }
 
   get intervalMs(): number {
     return this.verifier.charterAt(this.verifier.height).blockIntervalMs;
@@ -63,8 +67,10 @@ export class Chain {
       try {
         reply.links.forEach((link, i) => verifier.addLink(first + i, link));
       } catch (error) {
+        this.#rivals.suspects.add(node);
         if (!(await this.#reconsider(node, first, reply))) throw error;
       }
+      if (reply.links.length === 0 && reply.nodeHashes.length === 64 && !this.#rivals.knows(reply)) this.#rivals.suspects.add(node);
       if (reply.links.length === 0) await this.#reconsider(node, first, reply);
       if (verifier.charters[first] !== newest) continue; // it was void
       if (reply.links.length > 0) continue; // there may be more
@@ -102,6 +108,7 @@ export class Chain {
   async certificate(node: Node, height: number, bytes: Uint8Array = empty): Promise<Certificate> {
     const { verifier, router } = this;
     const certificate = await this.signed(node, height, bytes);
+    await this.#rivals.checkIfLearnt();
     if (!verifier.isDated(certificate) || this.#passed.has(certificate) || this.#proven.has(certificate)) return certificate;
     if (verifier.charterAt(verifier.height).format < 4) {
       await this.#checkUpheld(certificate);
@@ -214,7 +221,15 @@ export class Chain {
   }
 
   /** Asks every node for its height, until the answers must include an honest validator's. For `thePast`, it will do in the end that they show their links. */
-  sync(thePast = false): Promise<void> {
+  async sync(thePast = false): Promise<void> {
+    const [hasNewest, heardAt] = [await this.#hear(thePast), Date.now()];
+    await this.#rivals.check();
+    if (hasNewest) this.#syncedAt = this.#polledAt = heardAt;
+    this.#linksSoughtAt = heardAt;
+  }
+
+  /** Resolves with whether enough nodes have shown their height, and not only their links. */
+  #hear(thePast: boolean): Promise<boolean> {
     const { router } = this;
     return new Promise((resolve, reject) => {
       const [asked, answered, failures] = [new Set<Node>(), new Set<Node>(), [] as unknown[]];
@@ -224,10 +239,8 @@ export class Chain {
       const suffice = (nodes: Set<Node>) => router.includesHonest(nodes) || (!router.isOwedAThird && nodes.size > 0);
       const done = () => {
         clearTimeout(timer);
-        if (!over && suffice(answered)) this.#syncedAt = this.#polledAt = Date.now();
-        if (!over) this.#linksSoughtAt = Date.now();
         over = true;
-        resolve();
+        resolve(suffice(answered));
       };
       const review = () => {
         if (over) return;

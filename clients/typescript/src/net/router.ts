@@ -1,5 +1,5 @@
 // Where a request goes, and when it goes somewhere else too.
-import { Refused, Unanswered, UpgradeNeeded, wellFormed } from "../errors.js";
+import { Forked, Refused, Unanswered, UpgradeNeeded, wellFormed } from "../errors.js";
 import { powerOf, type Validator } from "../format/genesis.js";
 import { ErrorCode } from "../gen/megablock/api/v1/error_pb.js";
 import type { Verifier } from "../verify/verifier.js";
@@ -167,7 +167,7 @@ export class Router {
         }, (error: unknown) => {
           if (over.signal.aborted) return;
           for (let cause = error; cause instanceof Error; cause = cause.cause) {
-            if (cause instanceof UpgradeNeeded) return fail(cause); // That is proven, so no other node can do better.
+            if (cause instanceof UpgradeNeeded || cause instanceof Forked) return fail(cause); // That is proven, so no other node can do better.
           }
           const failure = (last = explain(error));
           busy.delete(node);
@@ -201,6 +201,10 @@ export class Router {
     };
     if (agreed(message)) return refusal;
     if (failures.size >= this.nodes.length && agreed()) return new Refused({ ...refusal.detail, message: `too few confirm these words: ${message}` });
+  }
+
+  get closed(): boolean {
+    return Boolean(this.#closed);
   }
 
   close(): void {

@@ -31,7 +31,7 @@ export function verifyReceipt(claim: Claim, outputs: Uint8Array, id: string, cer
   return { id, outcome, height, part, ordered, index, outputs: outputs.length > 0 ? decodeOutputs(outputs) : [], ...(marks && { marks }), certificate };
 }
 
-const sameValidators = ({ validators: a }: Charter, { validators: b }: Charter) =>
+export const sameValidators = ({ validators: a }: Charter, { validators: b }: Charter) =>
   a.length === b.length && a.every((v, slot) =>
     v.power === b[slot].power && v.api === b[slot].api && equal(v.consensusKey, b[slot].consensusKey) && equal(v.nodeKey, b[slot].nodeKey));
 
@@ -41,6 +41,13 @@ const sameVoters = (a: Charter, b: Charter) => equal(validatorsHash(a), validato
 function signersIn({ validators }: Charter, earlier: Charter, signers: string[]): Validator[] {
   const keys = new Set(earlier.validators.filter((v) => signers.includes(v.name)).map((v) => hex(v.consensusKey)));
   return validators.filter((v) => keys.has(hex(v.consensusKey)));
+}
+
+/** The certificate of a link, with its header time and the node's root that it certifies. */
+interface Announcement {
+  encoded: Uint8Array;
+  root: Uint8Array;
+  headerTime: number;
 }
 
 /** All that has been proven from a genesis: its charters, and recent certificates. It needs no network. */
@@ -58,8 +65,8 @@ export class Verifier {
   readonly #certificates = new Map<number, { certificate: Certificate; digest: Uint8Array }>();
   /** The links of the last charters, which the shelf lacks. */
   #unsaved: Uint8Array[] = [];
-  /** The header time of each link. */
-  readonly #announced: number[] = [];
+  #saving = true;
+  readonly #announced: Announcement[] = [];
 
   /** With a shelf it starts from the validators that earlier runs have seen take over, and verifies their links again. */
   constructor(readonly genesis: Genesis, private readonly kept?: typeof shelf) {
@@ -87,12 +94,32 @@ export class Verifier {
   #save(): void {
     const saved = this.charters.length - 1 - this.#unsaved.length;
     const due = this.charters.indexOf(this.charterAt(this.height));
-    if (!this.kept || due <= saved || sameValidators(this.charters[saved], this.charters[due])) return;
+    if (!this.kept || !this.#saving || due <= saved || sameValidators(this.charters[saved], this.charters[due])) return;
     try {
       this.#unsaved.splice(0, due - saved).forEach((link, i) => this.kept?.write(this.#nameOf(saved + i), link));
     } catch {
       // The next run then starts from an earlier charter.
     }
+  }
+
+  /** Keeps new links off the shelf, or saves those that are due. */
+  setSaving(saving: boolean): void {
+    this.#saving = saving;
+    this.#save();
+  }
+
+  /** A verifier with only so many of the links, and no shelf. */
+  first(links: number): Verifier {
+    const copy = new Verifier(this.genesis);
+    copy.charters.push(...this.charters.slice(1, links + 1));
+    copy.#announced.push(...this.#announced.slice(0, links));
+    return copy;
+  }
+
+  /** Whether a link proves that a recovery has voided another chain, which parts from this one there. */
+  voids(other: Verifier, index: number): boolean {
+    const { encoded, root } = this.#announced[index];
+    return Boolean(other.#laterWord(index, encoded, root));
   }
 
   get newest(): Charter {
@@ -141,7 +168,7 @@ export class Verifier {
     charter.validators.forEach((v, slot) => (v.api ||= this.genesis.validators[slot]?.api ?? ""));
     this.charters.push(charter);
     this.#unsaved.push(link);
-    this.#announced.push(headerTime);
+    this.#announced.push({ encoded: encoded.slice(), root: node.state.slice(), headerTime });
 
     if (!sameVoters(before, charter)) {
       // Whatever the old validators signed from here on has lost its worth.
@@ -158,11 +185,8 @@ export class Verifier {
    * So retired keys cannot lead the client back.
    */
   disown(keep: number, encoded: Uint8Array, root: Uint8Array, excludes: () => boolean): void {
-    const [before, last, links] = [this.charters[keep], this.newest, this.#announced.length];
-    const word = verifyCertificate(encoded, this.genesis.hash, () => before);
-    const quorum = 3n * powerOf(signersIn(last, before, word.signers)) > 2n * powerOf(last.validators);
-    const later = word.height >= before.start && word.headerTime > this.#announced[links - 1];
-    if (!quorum || !later || !equal(word.node.state, root) || !excludes()) return;
+    const [before, links, word] = [this.charters[keep], this.#announced.length, this.#laterWord(keep, encoded, root)];
+    if (!word || !excludes()) return;
     // What was certified after that word is of the true chain, and no read may fall below it.
     const since = [...this.#certificates].filter(([height, { certificate }]) => certificate.headerTime > word.headerTime && sameVoters(before, this.charterAt(height)));
     this.charters.splice(keep + 1);
@@ -177,6 +201,15 @@ export class Verifier {
     } catch {
       // The next run then finds them void again.
     }
+  }
+
+  /** A certificate of a node's root by the validators after so many links, if a quorum of the newest ones has signed it since the last link. */
+  #laterWord(keep: number, encoded: Uint8Array, root: Uint8Array): Certificate | undefined {
+    const [before, last] = [this.charters[keep], this.newest];
+    const word = verifyCertificate(encoded, this.genesis.hash, () => before);
+    const quorum = 3n * powerOf(signersIn(last, before, word.signers)) > 2n * powerOf(last.validators);
+    const later = word.height >= before.start && word.headerTime > (this.#announced.at(-1)?.headerTime ?? Infinity);
+    return quorum && later && equal(word.node.state, root) ? word : undefined;
   }
 
   /** Whether a certificate's signers have so little power today that none of them need be honest. */
