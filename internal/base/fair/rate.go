@@ -17,17 +17,19 @@ import (
 // its own party's earlier requests, however much the others owe. One queue for
 // all would let a party with large requests delay everyone.
 //
-// This is processor sharing, kept in virtual time: level is how much each debtor has
+// This is processor sharing, kept in virtual time: level is how much a debtor of weight one has
 // been paid, and a debt is the level at which it will be cleared. A party that owes
 // nothing and runs nothing takes no memory.
 type Rate[K comparable] struct {
 	perSecond, burst float64
 	turns            Turns[K] // of the calls of Do
+	weigh            func(K) int
 
 	mu      sync.Mutex
 	updated time.Time
 	saved   float64 // the flow that nobody needed, up to burst; zero while anyone owes
 	level   float64
+	weight  float64 // of all debtors; a whole number, so that no error gathers in it
 	debts   map[K]*debt[K]
 	soonest soonestFirst[K] // the same debts
 	timer   *time.Timer     // fires when the first of them is cleared
@@ -35,7 +37,14 @@ type Rate[K comparable] struct {
 
 // NewRate returns a rate that saves up to burst while it is not used.
 func NewRate[K comparable](perSecond, burst int) *Rate[K] {
+	return NewWeightedRate(perSecond, burst, func(K) int { return 1 })
+}
+
+// NewWeightedRate is like [NewRate], but pays each debt in proportion to its party's weight, which counts as
+// at least one. It calls weigh, with its own lock held, whenever a party begins to owe.
+func NewWeightedRate[K comparable](perSecond, burst int, weigh func(K) int) *Rate[K] {
 	return &Rate[K]{
+		weigh:     weigh,
 		perSecond: float64(perSecond),
 		burst:     float64(burst),
 		updated:   time.Now(),
@@ -48,6 +57,7 @@ func NewRate[K comparable](perSecond, burst int) *Rate[K] {
 // first waiter. The other waiters' costs are added as they come to the front.
 type debt[K comparable] struct {
 	key     K
+	weight  float64
 	cleared float64   // the level at which it is paid off
 	waiters list.List // of *waiter, oldest first
 	index   int       // in Rate.soonest
@@ -100,7 +110,7 @@ func (r *Rate[K]) Charge(key K, cost int) {
 func (r *Rate[K]) Delay(key K) (delay time.Duration) {
 	r.update(func() {
 		if d := r.debts[key]; d != nil {
-			delay = time.Duration((d.cleared - r.level) * float64(len(r.soonest)) / r.perSecond * float64(time.Second))
+			delay = time.Duration((d.cleared - r.level) * r.weight / r.perSecond * float64(time.Second))
 		}
 	})
 	return delay
@@ -110,7 +120,7 @@ func (r *Rate[K]) Delay(key K) (delay time.Duration) {
 func (r *Rate[K]) Owed(key K) (owed int) {
 	r.update(func() {
 		if d := r.debts[key]; d != nil {
-			owed = int(d.cleared - r.level)
+			owed = int((d.cleared - r.level) * d.weight)
 		}
 	})
 	return owed
@@ -126,7 +136,7 @@ func (r *Rate[K]) Debtors() (parties int) {
 func (r *Rate[K]) MostOwed() (most int) {
 	r.update(func() {
 		for _, d := range r.soonest {
-			most = max(most, int(d.cleared-r.level))
+			most = max(most, int((d.cleared-r.level)*d.weight))
 		}
 	})
 	return most
@@ -173,15 +183,15 @@ func (r *Rate[K]) update(change func()) {
 
 // needed returns the flow that it takes to clear the smallest debt.
 func (r *Rate[K]) needed() float64 {
-	return max(0, r.soonest[0].cleared-r.level) * float64(len(r.soonest))
+	return max(0, r.soonest[0].cleared-r.level) * r.weight
 }
 
-// pay spends what is saved on all debts alike, and lets the waiters go that it pays for.
+// pay spends what is saved on all debts by their weights, and lets the waiters go that it pays for.
 func (r *Rate[K]) pay() {
 	for len(r.soonest) > 0 {
 		needed := r.needed()
 		if needed > r.saved {
-			r.level += r.saved / float64(len(r.soonest))
+			r.level += r.saved / r.weight
 			r.saved = 0
 			return
 		}
@@ -197,6 +207,7 @@ func (r *Rate[K]) pay() {
 		}
 		heap.Pop(&r.soonest)
 		delete(r.debts, d.key)
+		r.weight -= d.weight
 	}
 	r.level = 0
 	r.saved = min(r.saved, r.burst)
@@ -205,8 +216,8 @@ func (r *Rate[K]) pay() {
 func (r *Rate[K]) debtOf(key K) *debt[K] {
 	d := r.debts[key]
 	if d == nil {
-		d = &debt[K]{key: key, cleared: r.level}
-		r.debts[key] = d
+		d = &debt[K]{key: key, weight: float64(max(r.weigh(key), 1)), cleared: r.level}
+		r.debts[key], r.weight = d, r.weight+d.weight
 		heap.Push(&r.soonest, d)
 	}
 	return d
@@ -214,7 +225,7 @@ func (r *Rate[K]) debtOf(key K) *debt[K] {
 
 // add changes a debt. It never falls below nothing.
 func (r *Rate[K]) add(d *debt[K], cost float64) {
-	d.cleared = max(r.level, d.cleared+cost)
+	d.cleared = max(r.level, d.cleared+cost/d.weight)
 	heap.Fix(&r.soonest, d.index)
 }
 

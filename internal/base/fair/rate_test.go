@@ -158,3 +158,17 @@ func TestDelayIsHowLongADebtTakes(t *testing.T) {
 		}
 	})
 }
+
+func TestPartiesShareTheRateByTheirWeights(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := NewWeightedRate(1000, 0, func(key int) int { return key })
+		r.Charge(0, 1_000_000) // It counts as one.
+		r.Charge(3, 1_000_000)
+		if waited := timed(t, r, 4, 1000); waited != 2*time.Second {
+			t.Errorf("a second's worth took %v for half of the weight", waited)
+		}
+		if light, heavy := r.Owed(0), r.Owed(3); (light+1)/10 != 99_975 || (heavy+1)/10 != 99_925 {
+			t.Errorf("the others owe %d and %d", light, heavy)
+		}
+	})
+}

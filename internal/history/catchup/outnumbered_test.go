@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
 )
 
 // The only honest validator has over two thirds of the power. The faulty ask it for a full height again
-// and again, while a follower replays. Its rate is shared by heads, however little power they have.
+// and again, while a follower replays.
 func TestSmallFaultyValidatorsLeaveAReplayEnoughOfTheServingRate(t *testing.T) {
 	const (
 		empty, full    format.Height = 1, 2
@@ -24,21 +24,19 @@ func TestSmallFaultyValidatorsLeaveAReplayEnoughOfTheServingRate(t *testing.T) {
 	for name, c := range map[string]struct {
 		faulty, rate int
 		replayed     format.Height
-		marked       bool
 	}{
 		"control, three beside an idle chain, at a quarter of the rate": {faulty: 3, rate: DefaultServeRate / 4, replayed: empty},
 		"control, three beside a busy chain":                            {faulty: 3, replayed: full},
-		"33 beside a busy chain":                                        {faulty: 33, replayed: full, marked: true},
+		"33 beside a busy chain":                                        {faulty: 33, replayed: full},
 	} {
 		t.Run(name, func(t *testing.T) {
-			tooSlow := t.Errorf
-			if c.marked {
-				tooSlow = knownbug.Expect(t, "many small faulty validators leave a replay too little of a lone honest one's serving rate").Errorf
-			}
 			synctest.Test(t, func(t *testing.T) {
 				store := storeOf(t, append([]int{0, 4000}, make([]int, freshHeights)...)...)
-				server := newServer(Config{History: store, ServeRate: c.rate}, newMetrics(nil, nil))
-				replayer := mesh.Peer(c.faulty)
+				g := historytest.Genesis(c.faulty+1, 3, window)
+				g.Validators[c.faulty].Power = int64(2*c.faulty + 1)
+				network := crowdMember{crowd: &crowd{make([]func(context.Context, mesh.Peer, []byte) ([]byte, error), c.faulty+1)}, self: mesh.Peer(c.faulty)}
+				server := New(Config{Genesis: g, Network: network, History: store, ServeRate: c.rate}).newServer()
+				replayer := mesh.Peer(server.validators)
 				server.past.Charge(replayer+1, burstBytes)
 				ctx, cancel := context.WithTimeout(t.Context(), span)
 				defer cancel()
@@ -56,7 +54,7 @@ func TestSmallFaultyValidatorsLeaveAReplayEnoughOfTheServingRate(t *testing.T) {
 				}
 				for range turnsEach {
 					callers.Go(func() { call(replayer, c.replayed) })
-					for peer := range replayer {
+					for peer := range network.self {
 						callers.Go(func() { call(peer, full) })
 					}
 				}
@@ -66,7 +64,7 @@ func TestSmallFaultyValidatorsLeaveAReplayEnoughOfTheServingRate(t *testing.T) {
 				if got == 0 {
 					t.Error("the replay got nothing")
 				} else if got <= committed {
-					tooSlow("the replay got %d heights while the chain commits %d", got, committed)
+					t.Errorf("the replay got %d heights while the chain commits %d", got, committed)
 				}
 			})
 		})

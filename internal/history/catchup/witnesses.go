@@ -148,6 +148,18 @@ func (p *peers) weigh(some map[mesh.Peer]bool) (power, rest int64) {
 	})
 }
 
+// weight returns a peer's claim on this node's serving rate. It goes by power, since the faulty may be most of the heads.
+// The followers together count as this node does, which has admitted them. Nobody has less than a quarter of an equal share.
+func (p *peers) weight(peer mesh.Peer) int {
+	const whole = 1 << 20
+	roster, sharers := p.book.Now(), 1
+	if int(peer) >= len(roster) {
+		peer, sharers = p.network.Self(), max(len(p.followers()), 1)
+	}
+	power := roster.Sum(func(slot int) bool { return slot == int(peer) })
+	return max(int(whole*float64(power)/float64(roster.Total()))/sharers, whole/4/roster.Voters())
+}
+
 // whoHasPruned returns the peers that have said that their history starts above a height.
 func (p *peers) whoHasPruned(height format.Height) map[mesh.Peer]bool {
 	p.mu.Lock()

@@ -24,7 +24,7 @@ At true size, that layout serves an idle chain's replay 356 heights a second, an
 With heights of 950 kB, a replay gets 60 in 2 s beside three of them, and 8 to 11 beside 33, while the chain commits 20. With equal powers the honest peers outnumber them, and each adds its share.
 Whether snapshots get a node out of that has not been tried. They are served at the same rate.
 
-**Neither is mended.**
+**Neither was mended at first.**
 
 | Option | Why not yet |
 |---|---|
@@ -35,4 +35,12 @@ Whether snapshots get a node out of that has not been tried. They are served at 
 **The test.** `TestSmallFaultyValidatorsLeaveAReplayEnoughOfTheServingRate` is marked for the 33. Its controls are the two other figures at true size.
 
 **Seen again.** Seed 5508 at ae5ec46c is the same case, with the same powers and a rate of 24,576 bytes a second. It first looked like a window of calls that does not grow on slow links, since four heights came in each round trip.
-But those four replies of 1,270 bytes every 0.85 s are exactly a quarter of the rate. Giving followers half of it as a class would still be less than this chain makes, and weighing peers by power would let one follower starve a small validator. So it is still open.
+But those four replies of 1,270 bytes every 0.85 s are exactly a quarter of the rate. Giving followers half of it as a class would still be less than this chain makes, and weighing peers by power would let one follower starve a small validator.
+
+**The mend.** The rate is now shared by power after all, with an answer to each objection.
+
+- The followers together count as much as the validator that has admitted them. In both seeds the follower so gets 70% of the rate, and needs 54%.
+- Nobody gets less than a quarter of an equal share, so a tiny validator is not starved. It does get less than before while a large peer keeps asking, but it has every honest validator to ask.
+
+Adding an equal share to each peer's power was the first idea. By arithmetic that leaves the follower of seed 5508 only 47%.
+The test is no longer marked. It had no roster, so it now has one in which the honest validator has just over two thirds.
