@@ -2,7 +2,8 @@ package execute
 
 import (
 	"errors"
-	"sync/atomic"
+	"maps"
+	"sync"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/mesh"
@@ -25,20 +26,49 @@ func (x *Executor) isOverAllowance(proposer mesh.Peer, m *format.Manifest) bool 
 	return namesData && x.lanes.WrittenFor(proposer) >= allowanceBytes
 }
 
-// spending is what this node has named as a proposer since the last decided height.
-type spending struct{ bytes atomic.Int64 }
+// spending is what this node has named as a proposer of heights that are not decided.
+type spending struct {
+	mu    sync.Mutex
+	bytes map[format.Height]int
+}
 
-func (s *spending) reset() { s.bytes.Store(0) }
+// forget is told of each decided height.
+func (s *spending) forget(decided format.Height) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.bytes, func(height format.Height, _ int) bool { return height <= decided })
+}
+
+func (s *spending) add(height format.Height, bytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.bytes == nil {
+		s.bytes = map[format.Height]int{}
+	}
+	s.bytes[height] += bytes
+}
 
 // addBatches counts also those that it has named before, since a voter that fetches a new
 // batch may be sent the older ones of its run too, and write them again.
-func (s *spending) addBatches(batches []*format.Batch) {
+func (s *spending) addBatches(height format.Height, batches []*format.Batch) {
+	bytes := 0
 	for _, batch := range batches {
-		s.bytes.Add(int64(len(batch.Bytes)))
+		bytes += len(batch.Bytes)
 	}
+	s.add(height, bytes)
 }
 
 // addTranscript counts one twice, since a voter may write it for the notice and for the proposal.
-func (s *spending) addTranscript(transcript []byte) { s.bytes.Add(2 * int64(len(transcript))) }
+func (s *spending) addTranscript(height format.Height, transcript []byte) {
+	s.add(height, 2*len(transcript))
+}
 
-func (s *spending) isHigh() bool { return s.bytes.Load() >= allowanceBytes/2 }
+func (s *spending) isHigh() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sum := 0
+	for _, bytes := range s.bytes {
+		sum += bytes
+	}
+	return sum >= allowanceBytes/2
+}

@@ -1,7 +1,6 @@
 package execute
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 // LeftOut returns since when the oldest work has waited that the megablock accepted at a height should have
 // taken and has not, or the zero time. That is a batch, or all the work of an application. Calls must not overlap.
 func (x *Executor) LeftOut(height format.Height) time.Time {
-	above := x.newest()
+	above := x.newestUpTo(height + 1)
 	if above == nil || above.height != height+1 || above.below == nil {
 		return time.Time{}
 	}
@@ -21,7 +20,7 @@ func (x *Executor) LeftOut(height format.Height) time.Time {
 	var since time.Time
 	overdue := x.overdueAt(height, above.before.Time, x.config.Clocks.Seconded(), 1)
 	if !x.acceptedOwn.Load() {
-		since = x.lanes.LeftOut(x.withOverdue(overdue, above.below.batches))
+		since = x.lanes.LeftOut(x.withOverdue(overdue, above.batchesBelow()))
 	}
 	neglected := above.neglected(overdue.time())
 	before := x.neglectedSince
@@ -41,17 +40,15 @@ func (x *Executor) LeftOut(height format.Height) time.Time {
 // neglected returns the applications in which the megablock below has settled no segment although a quorum has
 // run one, or no leg although a bundle waits that this node could run.
 func (h *openHeight) neglected(lateAt int64) (apps bundle.Set) {
-	now, cancel := context.WithCancel(context.Background())
-	cancel()
 	var ready, legless bundle.Set
 	left, bases := h.below.settlement.Left(), h.bases()
 	for part, a := range h.apps {
 		switch queue, sub := left.Queues[part], h.before.App(format.Part(part)); {
 		case len(queue) > 0:
-			if sub.Segments == 0 && len(a.AwaitAgreed(now, bases[part], replica.SegmentTasks(queue[:1]))) > 0 {
+			if sub.Segments == 0 && len(a.AwaitAgreed(ended, bases[part], replica.SegmentTasks(queue[:1]))) > 0 {
 				apps = apps.With(a.Part)
 			}
-		case a.Progress().Running && !a.Trails(bases[part]):
+		case a.Progress().Running && !a.Trails():
 			if ready = ready.With(a.Part); sub.Legs == 0 && left.Waiting.Touching(a.Part) > 0 {
 				legless = legless.With(a.Part)
 			}

@@ -104,19 +104,19 @@ func TestAFloodOfTranscriptsDoesNotHoldUpAnHonestProposersLink(t *testing.T) {
 func TestAProposersLastTranscriptsAreKeptInTheRoomOfOne(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		held := func() (count int) {
-			for i := range byte(9) {
+			for i := range byte(20) {
 				if _, ok := s.recentTranscript(format.Sum([]byte{i})); ok {
 					count++
 				}
 			}
 			return count
 		}
-		for i := range byte(9) {
+		for i := range byte(20) {
 			s.receiveTranscript(1, []byte{i})
 		}
 		few := held()
 		s.receiveTranscript(1, make([]byte, format.MaxTranscriptBytes-1))
-		if few != liveLag+1 || held() != 1 {
+		if few != liveLag+lookAhead+1 || held() != 1 {
 			t.Errorf("it keeps %d small ones, and %d beside the largest", few, held())
 		}
 	})
