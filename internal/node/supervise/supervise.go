@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -37,6 +38,9 @@ const (
 
 	// Transactions wait while their application is down, so the first restart
 	// is prompt, and even one that always crashes is tried every second.
+	// drainTimeout is how long the output of a process that has ended is read on.
+	drainTimeout = 2 * time.Second
+
 	minBackoff = 50 * time.Millisecond
 	maxBackoff = time.Second
 	// steadyRun is how long a child must live for its next death to count as
@@ -98,13 +102,31 @@ func (p Process) openLog() *lumberjack.Logger {
 	return &lumberjack.Logger{Filename: p.Log, MaxSize: maxLogMiB, MaxBackups: 1}
 }
 
-// A lossy log drops what it cannot write. After one error, [exec.Cmd] would close
-// the child's output for good, and report that error in place of its exit status.
+// A lossy log drops what it cannot write. Otherwise one error would end the copying of the child's output for good.
 type lossy struct{ log *lumberjack.Logger }
 
 func (l lossy) Write(b []byte) (int, error) {
 	_, _ = l.log.Write(b)
 	return len(b), nil
+}
+
+// copyTo returns a pipe that leads to a log, and a function that waits for the rest of what was written to it.
+// That wait is bounded, since a process that has left the child's group may hold the pipe open.
+func copyTo(log io.Writer) (pipe *os.File, drain func(), _ error) {
+	out, pipe, err := os.Pipe()
+	if err != nil {
+		return nil, nil, err
+	}
+	copied := make(chan struct{})
+	go func() {
+		defer close(copied)
+		_, _ = io.Copy(log, out)
+	}()
+	return pipe, func() {
+		_ = out.SetReadDeadline(time.Now().Add(drainTimeout))
+		<-copied
+		_ = out.Close()
+	}, nil
 }
 
 // run reports whether it has stopped the process. The error is nil only if that then exited with status 0.
@@ -120,10 +142,14 @@ func (p Process) run(ctx context.Context, output *lumberjack.Logger) (stopped bo
 	}
 	cmd.Env = append(os.Environ(), p.Env...)
 	cmd.Dir = p.Dir
-	cmd.Stdout, cmd.Stderr = lossy{output}, lossy{output}
-	cmd.WaitDelay = minBackoff // a grandchild may hold the output open
-	exited, err := start(cmd)
+	pipe, drain, err := copyTo(lossy{output})
 	if err != nil {
+		return false, fmt.Errorf("start %s: %w", p.Name, err)
+	}
+	defer drain()
+	cmd.Stdout, cmd.Stderr = pipe, pipe
+	exited, err := start(cmd)
+	if _ = pipe.Close(); err != nil {
 		return false, fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	signalGroup := func(s syscall.Signal) { _ = syscall.Kill(-cmd.Process.Pid, s) }
@@ -166,7 +192,7 @@ func (p Process) run(ctx context.Context, output *lumberjack.Logger) (stopped bo
 	})
 	defer force.Stop()
 	defer time.AfterFunc(grace+Reprieve, func() { signalGroup(syscall.SIGKILL) }).Stop()
-	if err := <-exited; err != nil && !errors.Is(err, exec.ErrWaitDelay) {
+	if err := <-exited; err != nil {
 		return true, fmt.Errorf("%s ended: %w", p.Name, err)
 	}
 	return true, nil

@@ -183,3 +183,10 @@ func TestARetiredSupervisorReportsACrashAndRestartsNothing(t *testing.T) {
 		t.Errorf("Keep() = %v after %d starts", err, logged(p, "started"))
 	}
 }
+
+func TestAChildsStatusAndLastWordsAreKeptWhileAGrandchildHoldsItsOutput(t *testing.T) {
+	p := shell(t, "sleep 600 & echo farewell")
+	if err := p.Run(t.Context()); err == nil || !strings.HasSuffix(err.Error(), "exit status 0") || logged(p, "farewell") != 1 {
+		t.Errorf("Run() = %v, with %d last words in the log", err, logged(p, "farewell"))
+	}
+}
