@@ -50,14 +50,22 @@ func Patient(t *testing.T) context.Context {
 
 func Await(t *testing.T, what string, condition func() bool) {
 	t.Helper()
+	if !holdsInTime(condition) {
+		t.Fatalf("gave up waiting for %s", what)
+	}
+}
+
+// holdsInTime polls a condition for as long as [Patience].
+func holdsInTime(condition func() bool) bool {
 	deadline := time.After(Patience)
 	for poll := time.Tick(50 * time.Millisecond); !condition(); {
 		select {
 		case <-poll:
 		case <-deadline:
-			t.Fatalf("gave up waiting for %s", what)
+			return false
 		}
 	}
+	return true
 }
 
 func Check(t *testing.T, err error) {

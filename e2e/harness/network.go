@@ -275,10 +275,13 @@ func (v *Node) Status() *apiv1.GetStatusResponse {
 func AwaitReady(nodes ...*Node) {
 	for _, v := range nodes {
 		v.T.Helper()
-		Await(v.T, v.Name+" to be ready, and to vote if it can", func() bool {
-			status := v.Status()
+		var status *apiv1.GetStatusResponse
+		if !holdsInTime(func() bool {
+			status = v.Status()
 			return status.GetReady() && status.GetVoting() == (v.Power > 0)
-		})
+		}) {
+			v.T.Fatalf("gave up waiting for %s to be ready, and to vote if it can: %v, voting %t: %s", v.Name, status.GetPhase(), status.GetVoting(), status.GetDetail())
+		}
 	}
 }
 
