@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -157,6 +158,10 @@ func (i importer) chunk(ctx, seeking context.Context, index int) (protocol.Impor
 		if i.unchecked && format.Sum(data) != confirmed {
 			// That need not be a lie: an honest application may offer another snapshot.
 			peers.blame(peer, errStalled)
+			// All may have turned to that one since their word was taken, and then nobody would be left to ask.
+			if now, err := peers.confirm(seeking, q); err != nil || now != confirmed {
+				return none, cmp.Or(err, errGone)
+			}
 			continue
 		}
 		switch progress, err := i.app.Import(ctx, i.height, i.root, data); {
