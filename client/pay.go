@@ -57,6 +57,9 @@ type PaymentFate struct {
 	Entry *Entry
 	// Used says that the network remembers the key, and Waits that a transaction with it is ordered and has no receipt yet.
 	Used, Waits bool
+	// Fresh says that nothing has ever used the key, by histories that reach back to the first height: those of over a third of the
+	// power, or of an archive among the endpoints. Otherwise it may have paid and been forgotten, so only its stored deadline makes it safe to send.
+	Fresh bool
 	// UnpaidSince, unless zero, is a height from which on over a third of the power says that the key has paid nothing.
 	// Once the deadline has passed, a payment that is [PaymentUnknown] and was first sent after that height is not paid.
 	UnpaidSince format.Height
@@ -78,15 +81,13 @@ func (c *Client) Pay(ctx context.Context, t Transaction) (*PaymentFate, error) {
 	if !t.IsKeyed() {
 		return nil, errors.New("the transaction has no idempotency key: see PayOnce")
 	}
-	var last atomic.Pointer[format.Tx]
-	t.signed = last.Store
-	receipt, err := c.Submit(ctx, t)
+	sent, err := c.submitEntry(ctx, t)
 	if err != nil {
 		return nil, err
 	}
-	tx := last.Load()
+	receipt, tx := sent.Receipt, sent.Tx
 	if receipt.Decides(tx) {
-		fate := &PaymentFate{State: NotPaid, Entry: &Entry{receipt, tx}, Used: true, Height: receipt.Height, Copy: receipt}
+		fate := &PaymentFate{State: NotPaid, Entry: sent, Used: true, Height: receipt.Height, Copy: receipt}
 		if receipt.Outcome.Status == format.Applied {
 			fate.State = Paid
 		}
@@ -101,6 +102,17 @@ func (c *Client) Pay(ctx context.Context, t Transaction) (*PaymentFate, error) {
 		return nil, fmt.Errorf("%w, by transaction %s", ErrOtherPayment, fate.Entry.ID)
 	}
 	return fate, nil
+}
+
+// submitEntry is [Client.Submit], and also returns the signing that has the receipt.
+func (c *Client) submitEntry(ctx context.Context, t Transaction) (*Entry, error) {
+	var last atomic.Pointer[format.Tx]
+	t.signed = last.Store
+	receipt, err := c.Submit(ctx, t)
+	if err != nil {
+		return nil, err
+	}
+	return &Entry{receipt, last.Load()}, nil
 }
 
 // AwaitPayment is [Client.Payment], asked again for as long as a transaction with the key waits for its application.
@@ -132,11 +144,16 @@ func (c *Client) Payment(ctx context.Context, account format.Address, key string
 	if len(key) == 0 || len(key) > format.MaxKeyBytes {
 		return nil, fmt.Errorf("an idempotency key has 1 to %d bytes, not %d", format.MaxKeyBytes, len(key))
 	}
+	return c.payment(ctx, format.Subject{Account: account, Key: key}, deadline, o, func(e Entry) bool { return e.Outcome.Status == format.Applied })
+}
+
+// payment takes a transaction that has used the key for the payment if paid says so.
+func (c *Client) payment(ctx context.Context, subject format.Subject, deadline time.Time, o ReadOptions, paid func(Entry) bool) (*PaymentFate, error) {
 	o.Height = 0
 	if err := c.orient(ctx, o); err != nil {
 		return nil, err
 	}
-	subject, end := format.Subject{Account: account, Key: key}, deadline.UnixMilli()
+	end := deadline.UnixMilli()
 	standingOf := func(a rowAnswer) keyStanding {
 		closed := !deadline.IsZero() && a.time > end
 		return keyStanding{a.keyUsed, a.settled, closed, closed && a.time <= end+leastKeep.Milliseconds()}
@@ -146,7 +163,7 @@ func (c *Client) Payment(ctx context.Context, account format.Address, key string
 		return nil, err
 	}
 	o.MinHeight = max(o.MinHeight, answer.height)
-	found, err := c.findUse(ctx, subject, o, func(e Entry) bool { return e.Outcome.Status == format.Applied })
+	found, err := c.findUse(ctx, subject, o, paid)
 	if err != nil {
 		return nil, err
 	}
@@ -163,6 +180,7 @@ func (c *Client) Payment(ctx context.Context, account format.Address, key string
 	if agreement == OfAThird && standing.settled {
 		fate.UnpaidSince = found.absentSince
 	}
+	fate.Fresh = !standing.used && standing.settled && fate.Entry == nil && found.isWhole
 	switch {
 	case !standing.settled:
 	case fate.Entry != nil && deadline.IsZero():
@@ -184,8 +202,12 @@ const leastKeep = format.LeastKeep * time.Minute
 // excludes reports whether a transaction's use of its key shows that no other with some deadline has run, or can. The key was
 // remembered from that use until after the deadline, and any earlier use with that deadline would have been remembered until this one.
 func excludes(user *format.Tx, deadline int64) bool {
-	s := user.Sections()
-	return s.KeyEnd()*time.Minute.Milliseconds() >= deadline && s.NotAfter <= deadline+leastKeep.Milliseconds()
+	return outlasts(user, deadline) && user.Sections().NotAfter <= deadline+leastKeep.Milliseconds()
+}
+
+// outlasts reports whether a transaction has its key remembered until some deadline.
+func outlasts(user *format.Tx, deadline int64) bool {
+	return user.Sections().KeyEnd()*time.Minute.Milliseconds() >= deadline
 }
 
 // isBeforeAnyCopy reports whether no height below the given one can have ordered a payment with some deadline.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/usertext"
@@ -18,6 +19,7 @@ const MaxProposalBytes = 4 * format.MaxTxBytes
 
 // A Proposal is a transaction that gathers its parties' seals. It needs no network, and lasts until its NotAfter.
 // Once it has them all, whoever holds it can send it, and its idempotency key or its reference lets it run once.
+// To take it back, see [Client.Revoke].
 type Proposal struct {
 	draft format.Draft // without a salt or an expiry; every seal has been verified
 }
@@ -28,6 +30,9 @@ func Propose(genesis format.Hash, t Transaction) (*Proposal, error) {
 	d := format.Draft{Genesis: genesis, Legs: t.Legs, Memo: t.Memo, Sections: withStart(t.Sections, surelyPassed())}
 	if d.Parties == nil || d.Reference == 0 && !d.IsKeyed() || !d.HasTimes() {
 		return nil, errors.New("a proposal needs parties, an idempotency key or a reference, and a time after which it lapses")
+	}
+	if d.IsKeyed() && time.Until(time.UnixMilli(d.NotAfter)) > MaxProposalLife {
+		return nil, errors.New("the deadline lies over 90 days ahead by this machine's clock, so the proposal could not be revoked: give it a reference in place of an idempotency key")
 	}
 	tx, err := d.Blank(format.Address{})
 	if err != nil {

@@ -85,6 +85,8 @@ type search struct {
 	oldest format.Height
 	// absentSince is the first from which over a third of the power has, in vain. It is zero if too few have answered.
 	absentSince format.Height
+	// isWhole says that no height is left unsearched, on the word of that third, or of an endpoint that the caller has chosen to rely on.
+	isWhole bool
 }
 
 // findUse looks for a wanted entry of a reference or a key at one endpoint after another. That one lacks it says nothing of the others.
@@ -135,6 +137,11 @@ func (c *Client) findUse(ctx context.Context, subject format.Subject, o ReadOpti
 	if len(heard) > 0 {
 		found.absentSince = c.absentSince(heard)
 		found.oldest = heard[0].result.Oldest
+		found.isWhole = found.absentSince == 1 || slices.ContainsFunc(heard, func(r reply[*HistoryPage]) bool {
+			var witness testimony
+			witness.add(c.router, r.endpoint)
+			return r.result.Oldest == 1 && (witness.power == 0 || !c.isOwedAThird())
+		})
 	}
 	if why := unconfirmed.Load(); why != nil && found.entry == nil {
 		return found, fmt.Errorf("%w: %w", ErrGaveUp, *why)

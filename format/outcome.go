@@ -43,6 +43,7 @@ const (
 	CodeUnauthorized       = "unauthorized"        // the sender's key or a party's policy is not its account's lock
 	CodeDuplicate          = "duplicate"           // the reference or the idempotency key has been used
 	CodeStaleReference     = "stale_reference"     // the reference is below those that its account remembers
+	CodeRevoked            = "revoked"             // it has used its reference or idempotency key, so that no other transaction can
 	CodeUntimely           = "untimely"            // it was ordered outside its times
 	CodeNoValue            = "no_value"            // the leg did not return a value that a feed takes
 	CodeSuspended          = "suspended"           // the council has suspended the leg's application

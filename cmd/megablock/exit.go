@@ -79,7 +79,7 @@ func followsUp(cmd *cobra.Command, args []string) bool {
 }
 
 func namesFollowUp(word string) bool {
-	return word == "send" || word == "receipt" || word == "reference" || word == "payment"
+	return word == "send" || word == "revoke" || word == "receipt" || word == "reference" || word == "payment"
 }
 
 // helpedInstead reports whether a command whose status 0 says "applied" was given a payment, and has shown its help.

@@ -1,7 +1,7 @@
 package main
 
-// A command is given no deadline that was stored with its idempotency key, so each run may sign a later one. It therefore asks what has
-// become of the key before it sends anything, and has the network remember the key for a day.
+// Without --deadline, each run of a command signs a later one, and only the key's history can show that no earlier run has paid.
+// Such a run therefore sends nothing unless it has seen all of that history.
 
 import (
 	"context"
@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// commandKeep is for how long after its deadline the key of a command is remembered.
+	// commandKeep is for how long after its deadline the key of a command is remembered at least.
 	commandKeep = 24 * time.Hour
 	// commandDeadline is how long a payment may take to be ordered, unless --deadline says.
 	commandDeadline = 10 * time.Minute
@@ -68,7 +68,8 @@ func (s *session) addKey(ctx context.Context, f signingFlags, t *client.Transact
 		deadline = time.Now().Add(commandDeadline)
 	}
 	t.PayOnce(f.idempotencyKey, deadline)
-	t.Once.Keep = int(commandKeep / time.Minute)
+	// The key outlasts any file that has it and can be sent now, so that one payment in both forms is not made twice.
+	t.Once.Keep = int(max(commandKeep, longestDeadline-max(time.Until(deadline), 0)) / time.Minute)
 	if time.Until(deadline) > longestDeadline && f.notBefore == "" {
 		return fmt.Errorf("--deadline: it may lie %d days ahead at most, since a key is remembered for a week at most", longestDeadline/(24*time.Hour))
 	}
@@ -93,8 +94,11 @@ func (s *session) earlierRun(ctx context.Context, tx *format.Tx) (_ view, found 
 	switch {
 	case err != nil:
 		return nil, true, withStatus(exitUnknown, errors.Join(fmt.Errorf("find out whether the key has been used: %w", err), errUndecided))
-	case fate.State == client.PaymentOpen && !fate.Used:
+	case fate.State == client.PaymentOpen && !fate.Used && (s.deadlineIsStored || fate.Fresh):
 		return nil, false, nil
+	case fate.State == client.PaymentOpen && !fate.Used:
+		return nil, true, withStatus(exitUsage, errors.New("nothing was sent: the nodes that answer have pruned early heights, so the key may have paid and been forgotten\n"+
+			"For a new payment, give a --deadline, and store it with the key. For one that was sent without it, name an archive with --node"))
 	case fate.State == client.Paid && !tx.DoesTheSameAs(fate.Entry.Tx):
 		return nil, true, otherPayment("nothing was sent", fate.Entry)
 	}

@@ -45,12 +45,24 @@ func (s *session) prepare(ctx context.Context, f signingFlags, t client.Transact
 	if err := s.CheckTimes(ctx, t); err != nil {
 		return nil, fmt.Errorf("--prepare: %w", err)
 	}
+	if t.IsKeyed() { // The key could be forgotten while the file is still good.
+		switch fate, err := s.Payment(ctx, t.Parties[0].Account, t.Once.Key, time.Time{}, client.ReadOptions{}); {
+		case err != nil:
+			return nil, fmt.Errorf("find out whether the key has been used: %w", err)
+		case fate.Used || fate.Entry != nil:
+			return nil, fmt.Errorf("the idempotency key has been used: see 'megablock payment @%s %q'", t.Parties[0].Account.Checksummed(), t.Once.Key)
+		}
+	}
+	return s.writeProposal(ctx, f.prepare, t)
+}
+
+func (s *session) writeProposal(ctx context.Context, path string, t client.Transaction) (view, error) {
 	p, err := client.Propose(s.genesis.Hash(), t)
 	if err != nil {
 		return nil, err
 	}
-	if err := wholefile.Create(f.prepare, p.Encode(), 0o644); errors.Is(err, fs.ErrExist) {
-		return nil, fmt.Errorf("%s exists, and may hold seals: choose another name", f.prepare)
+	if err := wholefile.Create(path, p.Encode(), 0o644); errors.Is(err, fs.ErrExist) {
+		return nil, fmt.Errorf("%s exists, and may hold seals: choose another name", path)
 	} else if err != nil {
 		return nil, err
 	}
@@ -68,7 +80,8 @@ func (c *cli) signCommand() *cobra.Command {
 		Use:   "sign FILE [--key NAME]",
 		Short: "Show a prepared transaction, or add a key's seal to it, without a network",
 		Long: `FILE comes from --prepare. Read it first, without --key. With --key the seal is written into the file.
-Signers can pass one file around, or each sign a copy. Once it has all its seals, whoever holds it can send it.`,
+Signers can pass one file around, or each sign a copy. Once it has all its seals, whoever holds it can send it,
+unless its first party takes it back with 'megablock revoke'.`,
 		Example: "  megablock sign deal.json\n  megablock sign deal.json --key alice",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, files []string) (err error) {
@@ -141,6 +154,9 @@ func (c *cli) sendCommand() *cobra.Command {
 			return nil, err
 		}
 		t := p.Transaction()
+		if format.IsRevocation(t.Legs) {
+			return nil, fmt.Errorf("%s is a revocation: give it to 'megablock revoke', after the file that it revokes", files[0])
+		}
 		s.deadlineIsStored = true
 		if t.Key, err = s.sponsorKey(f.sponsor); err != nil {
 			return nil, err
@@ -263,7 +279,6 @@ func (v proposalView) writeText(w io.Writer) {
 	}
 	if v.IdempotencyKey != "" {
 		fmt.Fprintf(w, "key\t%q of %s\n", v.IdempotencyKey, v.Parties[0].Account)
-		fmt.Fprintf(w, "to revoke\tuse that key for anything else, with --deadline %s\n", v.NotAfter.Format(time.RFC3339))
 	} else {
 		fmt.Fprintf(w, "reference\t%d of %s\n", v.Reference, v.Parties[0].Account)
 	}

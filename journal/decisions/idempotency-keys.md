@@ -13,7 +13,7 @@ Payment systems have their own keys: a UUID, an order number, an end-to-end ID. 
 - **The set is one log for each minute of ending.** The head's part `keys` has each log's count and running hash, so the node's root covers the set, and a minute that has passed is dropped whole.
   A node that starts from a snapshot fetches the logs in pieces and checks them against the head.
 - **"Not paid" is final** once more than a third of the power says that the key is unused at a height whose time is past the deadline.
-- **A library takes the key and the deadline together** from its caller. A deadline taken from the clock would let a retry on the next day pay again. The command does take one from the clock, so it first asks the key's history and keeps the key for a day.
+- **A library takes the key and the deadline together** from its caller. A deadline taken from the clock would let a retry on the next day pay again. The command does take one from the clock, so it sends nothing unless it has seen [the key's whole history](../bugs/command/forgotten-key-was-sent-again.md).
 
 | Option | Why it lost |
 |---|---|
@@ -24,7 +24,6 @@ Payment systems have their own keys: a UUID, an order number, an end-to-end ID. 
 
 ## What is not built
 
-- A command that revokes a sealed file. The chain has never seen the file's deadline, so a revocation holds only as long as its own key. The guide first left that out, and a revoked file paid 11 minutes later. The file's description now gives the deadline to use.
 - The most keys that a network holds is a constant, not a field of the charter.
 - The SQL index, statements and the page do not show a payment's key.
 - An account with several keys cannot pay its own fee for a keyed payment, as with any transaction that has times.

@@ -14,13 +14,14 @@ import { completePage, findAbsence, findNewest, type Page, type Paging, readPage
 import type { Access, Endpoint, Node } from "./net/node.js";
 import { findPayment, type Payment } from "./net/payments.js";
 import { type Hearsay, leads, poll } from "./net/poll.js";
+import { revoke } from "./net/revoke.js";
 import { type Limits, NotYet, Router } from "./net/router.js";
 import { Sender } from "./net/sender.js";
 import { after, idle, sleep } from "./net/timers.js";
 import { agreeOnAccount, testRow } from "./net/witnesses.js";
 import { ReferenceTurns, SharedSigning } from "./queues.js";
 import type { Query, Row, Schema } from "./schema.js";
-import { bodyFor, draft, type Once, signTogether, type Transaction } from "./signing.js";
+import { bodyFor, draft, type Once, type Proposal, type Signer, signTogether, type Transaction } from "./signing.js";
 import type { Certificate } from "./verify/certificate.js";
 import { belongs, type Entry, hasReference, isLegsRejection, placeOf, type Subject } from "./verify/history.js";
 import { type Megablock, Pages, verifyOrdered } from "./verify/megablock.js";
@@ -53,6 +54,13 @@ export interface ReadOptions extends Limits {
   height?: number;
   /** Never reads below this height, such as that of another client's receipt. */
   minHeight?: number;
+}
+
+/** Who revokes a proposal. */
+export interface Revoking {
+  key: Signer;
+  cosigners?: Signer[];
+  revocation?: Proposal;
 }
 
 export interface SubmitOptions extends Limits {
@@ -246,7 +254,7 @@ export class Client {
     const left = limitsFrom({ timeoutMs, signal });
     const copy = await this.submit(transaction, { timeoutMs, signal, onSigned: (signed) => ((body = signed.body), onSigned?.(signed)) });
     const [account, own] = [body.parties[0]?.account ?? body.sender, { transaction: body, receipt: copy }];
-    if (belongs({ account, key: once.key }, own)) return { state: copy.outcome.status === "applied" ? "paid" : "not paid", entry: own, waits: false, copy };
+    if (belongs({ account, key: once.key }, own)) return { state: copy.outcome.status === "applied" ? "paid" : "not paid", entry: own, used: true, waits: false, copy };
     for (;;) {
       const found = await this.payment(account, { key: once.key, deadline: new Date(Number(times.notAfter)) }, left());
       if (found.entry && found.state === "paid" && !doTheSame(body, found.entry.transaction)) throw new OtherPayment(found.entry.receipt.id);
@@ -263,9 +271,29 @@ export class Client {
   async payment(account: Address, { key, deadline }: Once, limits: Limits = {}): Promise<Payment> {
     const subject = { account, key: memoBytes(key) };
     wellFormed(subject.key.length >= 1 && subject.key.length <= maxKeyBytes && deadline instanceof Date && deadline.getTime() > 0, `it takes a key of 1 to ${maxKeyBytes} bytes, and its deadline`);
+    return this.#payment(subject, BigInt(deadline.getTime()), limits);
+  }
+
+  async #payment(subject: { account: Address; key: Uint8Array }, deadline: bigint, limits: Limits, isPayment?: (user: Body) => boolean): Promise<Payment> {
     await this.#refresh(limits);
     const timeAt = async (height: number) => (await this.roots({ ...limits, height })).time;
-    return this.#persist((signal) => findPayment(this.#chain, subject, BigInt(deadline.getTime()), timeAt, signal), limits);
+    return this.#persist((signal) => findPayment(this.#chain, subject, deadline, timeAt, signal, isPayment), limits);
+  }
+
+  /**
+   * Takes a proposal back for its first party. Once this has returned, the proposal can never run, whoever holds it. The state is then `not paid`,
+   * or `paid` if it came too late, or `unknown` if the endpoints have pruned the heights that would tell. After an error, call it again.
+   * `key` sends the revocation, and it and the cosigners seal that. Keys that are kept offline seal `proposal.revocation()` instead.
+   */
+  async revoke(proposal: Proposal, { key, cosigners = [], revocation = proposal.revocation() }: Revoking, { timeoutMs = submitMs, signal }: Limits = {}): Promise<Payment> {
+    const [left, { body }] = [limitsFrom({ timeoutMs, signal }), proposal];
+    const pauseMs = watchHeights * this.#chain.intervalMs;
+    return revoke(body, revocation.body, {
+      payment: (subject, deadline) => this.#payment(subject, deadline, left(), (user) => doTheSame(body, user)),
+      reference: (account, reference) => this.reference(account, reference, left()),
+      send: () => this.submit({ key, cosigners: [key, ...cosigners], proposal: revocation }, left()),
+      pause: async () => (left().timeoutMs ?? 0) > pauseMs && sleep(pauseMs, signal),
+    });
   }
 
   /** When a transaction took effect. For a single that is the time of the height which ordered it, so a keyed payment's is never after its deadline. */

@@ -4,7 +4,7 @@ import { signingKey, verify } from "#platform";
 import { wellFormed } from "./errors.js";
 import { concat, decode, equal, hash, hex, Reader, tag, unhex } from "./format/bytes.js";
 import { tree } from "./format/merkle.js";
-import { assemble, type Body, encodeBody, type Leg, memoBytes, type Party, Policy, readBody, type Seal, sealed, type SignedTransaction, unsent } from "./format/transaction.js";
+import { assemble, type Body, encodeBody, type Leg, memoBytes, type Party, Policy, readBody, revokeLeg, type Seal, sealed, type SignedTransaction, unsent } from "./format/transaction.js";
 import { Address } from "./format/values.js";
 
 /** Makes plain Ed25519 signatures. A hardware module can be one. */
@@ -135,6 +135,8 @@ export async function signTogether(key: Signer, drafts: Draft[]): Promise<Signed
 }
 
 const threeDaysMs = 3 * 24 * 3600 * 1000;
+/** A revocation can have an idempotency key remembered for somewhat longer than this. */
+const maxProposalLifeMs = 90 * 24 * 3600 * 1000;
 
 /** A transaction that its parties seal offline, and that anyone may then send. `megablock sign` and `send` take its JSON. */
 export class Proposal {
@@ -142,6 +144,8 @@ export class Proposal {
 
   private constructor(readonly body: Body) {
     wellFormed(body.times && equal(encodeBody(body), encodeBody(unsent(body))), "a proposal has times, and no sender, salt or expiry");
+    wellFormed(!body.once || Number(body.times.notAfter) - Date.now() <= maxProposalLifeMs,
+      "the deadline lies over 90 days ahead by this machine's clock, so the proposal could not be revoked: give it a reference in place of an idempotency key");
   }
 
   /** With an idempotency key it is good until that one's deadline. With a reference it is good for three days, unless the terms say otherwise. */
@@ -162,6 +166,16 @@ export class Proposal {
     const proposal = new Proposal(decode(concat(base64.decode(json.proposal), new Uint8Array(64)), (r) => [readBody(r), r.raw(64)] as const)[0]);
     for (const { party = 0, key, signature } of json.seals ?? []) proposal.#add({ party, key: Address.parse(key), signature: base64.decode(signature) });
     return proposal;
+  }
+
+  /**
+   * The proposal by which the first party takes this one back, for `Client.revoke`. It uses this one's reference, or else its idempotency key
+   * until this one's own deadline. Name the first party's keys if they have been replaced since.
+   */
+  revocation(keys: Policy | Address = this.body.parties[0].policy): Proposal {
+    const { genesis, parties, reference, once, times } = this.body;
+    const [legs, notAfter] = [[actingFor(keys, parties[0].account)(revokeLeg())], new Date(Number(times?.notAfter))];
+    return Proposal.create({ hash: genesis }, once ? { legs, once: { key: once.key, deadline: notAfter } } : { legs, reference: reference ?? 0n, notAfter });
   }
 
   /** What the signers compare, over a channel that they trust. */

@@ -2,7 +2,7 @@
 import { empty, hex } from "../src/format/bytes.js";
 import { decodeReceipt } from "../src/format/results.js";
 import { expiryOf } from "../src/format/transaction.js";
-import { Address, Client, Forged, Key, leg, Malformed, parseGenesis, UpgradeNeeded } from "../src/index.js";
+import { Address, Client, Forged, Key, leg, Malformed, parseGenesis, Proposal, UpgradeNeeded } from "../src/index.js";
 import { Node } from "../src/net/node.js";
 import { type Request, Router } from "../src/net/router.js";
 import { Verifier, verifyReceipt } from "../src/verify/verifier.js";
@@ -98,6 +98,7 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
     const { state, entry, copy } = await client().pay({ key: new Key(new Uint8Array(32)), legs: [{ application, call: empty }], once: { key, deadline: new Date(deadline) } });
     return [state, entry?.receipt.id, copy?.outcome.status];
   },
+  revoke: async (file: string, seed: string) => (await client().revoke(Proposal.parse(file), { key: new Key(bytes(seed)) })).state,
   userOf: async (account: string, reference: number) => (await client().reference(new Address(bytes(account)), BigInt(reference), patient))?.receipt.id,
   // Each step is a link, or a height and its certificate. The answer has the verifier's height after each, or 0 if it refused the step.
   heights: (steps: (string | [number, string])[]) => {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 )
 
 // Node legs run one after another on a height's critical path, so each height runs only so many. Whoever has
@@ -78,6 +79,16 @@ var format3Methods = map[string]method{
 	"rotate":     methods["rotate"].withProof("amend keys"),
 }
 
+// format4Methods come before those under format 4.
+var format4Methods = map[string]method{
+	format.MethodRevoke: {"nothing", nil, false, (*sitting).revoke},
+}
+
+// revoke is a rejection, so that whoever asks what has become of the payment hears that it is not paid.
+func (*sitting) revoke(format.Address, format.Values) fault {
+	return reject(format.CodeRevoked, "the payer has taken the payment back")
+}
+
 func (m method) withProof(command string) method {
 	m.usage += ", and the keys' proof, as 'megablock " + command + "' prints them"
 	m.kinds = append(slices.Clip(m.kinds), format.KindBytes)
@@ -112,6 +123,9 @@ func (t *sitting) call(actor format.Address, isCouncil bool, encoded []byte) fau
 	name, rest, _ := format.CutMethod(encoded)
 	m, known := methods[name]
 	if newer, ok := format3Methods[name]; ok && t.hasFormat3() {
+		m, known = newer, true
+	}
+	if newer, ok := format4Methods[name]; ok && t.charter(t.height).Format >= genesis.Format4 {
 		m, known = newer, true
 	}
 	if !known {

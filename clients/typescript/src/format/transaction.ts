@@ -14,6 +14,7 @@ export const maxKeyBytes = 64;
 /** For so long after its deadline every idempotency key is remembered. */
 export const leastKeepMinutes = 10;
 export const maxKeyLifeMinutes = 7 * 24 * 60;
+const maxRevocationLifeMinutes = 100 * 24 * 60;
 export const minuteMs = 60_000n;
 
 /** Whether an address is a point of the curve's prime order, as every key is. So is one in sixteen of all others. */
@@ -86,6 +87,11 @@ export function leg(application: string, method: string, ...values: (Value | Fee
   return { application, call: w.done(), feeds };
 }
 
+/** The node leg that uses its transaction's idempotency key or reference, and is then rejected as `revoked`. */
+export const revokeLeg = (): Leg => leg("", "revoke");
+
+export const isRevocation = ({ legs }: Body): boolean => legs.length === 1 && !legs[0].application && compare(legs[0].call, revokeLeg().call) === 0;
+
 /** A leg's call as the command line writes it, with `%1.0` for a feed of value 0 of leg 1. */
 export function showLeg({ call, feeds = [] }: Leg): string {
   try {
@@ -149,7 +155,8 @@ function check(body: Body): void {
   wellFormed(!times || once || (parties.length > 0 && reference), "times need parties and a reference, or an idempotency key");
   if (once) {
     wellFormed(once.key.length >= 1 && once.key.length <= maxKeyBytes && times && !reference, `an idempotency key has 1 to ${maxKeyBytes} bytes, and goes with times and without a reference`);
-    wellFormed(Number.isInteger(once.keepMinutes) && once.keepMinutes >= 0 && keyLifeOf(body) <= maxKeyLifeMinutes, "an idempotency key is remembered for a week at most, in whole minutes");
+    wellFormed(Number.isInteger(once.keepMinutes) && once.keepMinutes >= 0 && once.keepMinutes <= maxKeyLifeMinutes && keyLifeOf(body) <= (isRevocation(body) ? maxRevocationLifeMinutes : maxKeyLifeMinutes),
+      "an idempotency key is remembered for a week at most, in whole minutes, or for 100 days by a revocation");
   }
   wellFormed(!times || (times.notAfter > 0n && times.notBefore <= times.notAfter && times.notAfter < 2n ** 63n), "the times are out of order or range");
   const feeds = legs.flatMap(({ call, feeds = [] }, i) => feeds.map(({ offset, from }, j) =>
