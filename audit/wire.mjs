@@ -169,7 +169,6 @@ function readManifest(b) {
   const parts = r.list(() => ({ segments: r.uint(), legs: r.uint(), root: r.hash(), results: r.hash() }));
   parts.push({ root: r.hash(), results: r.hash() });
   const combined = r.hash();
-  if (r.more) r.list(() => [r.uint(), r.uint(), r.uint()]); // the fences, which only validators check
   need(combined === hex(fold(parts.map((p) => H(0, unhex(p.root), unhex(p.results))))), "the combined root is not the fold of the parts");
   return r.end({ height, time, cut, transcript, seeds, parts, combined });
 }

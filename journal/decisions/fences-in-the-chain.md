@@ -3,14 +3,16 @@
 **The problem.** A validator that failed back from a spare could sign twice. [Stints, fences that peers saved, and hearsay](stints.md) each closed a part, and each left a smaller hole, because all three rest on what peers remember and any peer may be wiped.
 `TestAFailBackIsNoticedAfterItsWitnessHasComeBackByAFreshBlock` showed the last one, and two more had been argued.
 
-**The choice.** From format 4 the manifest lists each validator's fence. [The design](../../docs/design/rejoining.md) has the rules. `hearsay.go`, the fences in answers and on peers' disks, and the sync before a prevote that raised one are gone.
+**The choice.** Each header lists each validator's fence. [The design](../../docs/design/rejoining.md) has the rules. `hearsay.go`, the fences in answers and on peers' disks, and the sync before a prevote that raised one are gone.
 
 ## Options
 
 | Question | Option | Verdict |
 |---|---|---|
 | Where the table lies | Under the node's root | The root is computed while the block below is still voted on, before its precommits exist. And the engine holds certificates long before execution reaches them. |
-| | **At the end of the manifest, filled in by the engine like the draw** | As well certified. An empty table is left out, so old manifests keep their bytes. About 5 bytes for each validator that has ever rebooted. |
+| | At the end of the manifest, filled in by the engine like the draw | The first choice. Old clients refuse such a manifest, so it had to wait for format 4, which left [a hole](#before-format-4). It also tied the manifest to the block's precommits. |
+| | A digest in the header, and the table beside it | A validator that jumps, or a chain that goes on from a follower's certificate, could lack the table. |
+| | **In the header's `app_hash`, behind the root** | As well certified, under every format. About 5 bytes for each validator that has ever rebooted. |
 | How a request travels | Signed, in the manifest | A validator that every quorum needs can vote only for blocks without it. |
 | | In the precommits' times, for the slot whose turn the height is | As under format 3. A wiped validator would sit out up to 100 heights among 100. |
 | | **The same, for the first waiting slot from that one on** | One waiting key gets its fence at the first height that it may. The worst case is unchanged. |
@@ -45,10 +47,18 @@
 
 ## Before format 4
 
-**A chain that has not passed format 4 has only stints in this release, which is less than ee4f8228 gave it under format 3.** That release's fences and hearsay needed code in every answer and every prevote, and served only until a vote that every network is asked to pass.
-There a fail-back is noticed if some honest validator that the first machine hears has met the spare and has not lost `signer/` since. It can sign twice if the spare came in by a fresh block and the first machine hears only liars and validators that never met it,
-or if those that met it were wiped. `TestAFailBackBesideALiarIsNoticedUnderFormat3` shows the former. A key that came in under this release before format 4 owes its fence, and gets it when the format starts.
-One that came in under an earlier release has none. So pass format 4 soon after the upgrade, and remove `signer/` on any machine that was left behind before it.
+With the table in the manifest, a chain that had not passed format 4 had only stints, which was less than ee4f8228 gave it under format 3: the first machine signed again if it heard only liars and validators that had never met the spare.
+To restore that release's fences and hearsay would have meant two mechanisms. The table moved instead.
+
+CometBFT gives `app_hash` no length, and none of the clients of be37683, 5083a1bd and ee4f8228 looks into it (by reading). They do bound a signed header, at 1 KiB and 128 bytes a validator.
+A precommit takes at most 111 of those and a fence 13, which `TestACertificateHasRoomForEveryValidatorsFence` holds. `TestAFailBackBesideALiarIsNoticedUnderEveryFormat` failed under formats 1 to 3 before.
+
+Three things meet an earlier release:
+
+- **A key that moved before the upgrade** has no fence. So a memo of an earlier release owes one, and the machine that was left behind finds a mark that is not its own.
+  Until that fence is decided, and for one pair of machines in 243, only stints guard such a key. If the operator fails back during the upgrade, the spare never runs this release, so the changelog says to remove `signer/` then.
+- **A block on which the earlier release had locked** has no fences, whatever its precommits say. So fences are checked only in a block without a polka, like the draw.
+- **The last precommits of format 3** use the same digits for something else, and can give the first new header a fence that nobody asked for. At worst one validator's start counts as a reboot.
 
 ## A key that is a quorum by itself
 

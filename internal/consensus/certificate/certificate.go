@@ -37,6 +37,8 @@ type Certificate struct {
 	Manifest *format.Manifest
 	// Header is the hash of the header, and Parent that of the header below, which it names.
 	Header, Parent format.Hash
+	// Fences are the header's. Only validators need them.
+	Fences Fences
 	// Signers lists whose precommits it holds, by slot and in
 	// ascending order. A validator that is missing may merely have been slower
 	// than the quorum. [Parse] leaves it nil.
@@ -69,7 +71,10 @@ func parse(b []byte) (*Certificate, *decision, error) {
 	if manifest.Height != format.Height(d.height) {
 		return nil, nil, fmt.Errorf("%w: header of height %d, manifest of %d", ErrInvalid, d.height, manifest.Height)
 	}
-	return &Certificate{Bytes: b, Height: manifest.Height, Time: d.time.UnixMilli(), Round: int(d.round), Manifest: manifest, Header: d.header, Parent: d.parent}, d, nil
+	return &Certificate{
+		Bytes: b, Height: manifest.Height, Time: d.time.UnixMilli(), Round: int(d.round), Manifest: manifest,
+		Header: d.header, Parent: d.parent, Fences: FencesIn(d.appHash),
+	}, d, nil
 }
 
 // ChainID returns what every signed message of a network holds. It is taken from the hash of the

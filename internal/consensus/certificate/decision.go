@@ -53,7 +53,7 @@ func Split(b []byte) (signedHeader, manifest []byte, err error) {
 // A decision is CometBFT's signed header, read by the rules of docs/reference/encoding.md so that a
 // client needs none of CometBFT. FuzzAgreesWithCometBFT holds the two to one verdict.
 type decision struct {
-	chainID, dataHash, validatorsHash, proposer []byte
+	chainID, dataHash, validatorsHash, appHash, proposer []byte
 
 	header, parent format.Hash
 
@@ -98,6 +98,7 @@ func (d *decision) readHeader(m message) format.Hash {
 		leaves = append(leaves, leaf(appendBytes(room[:0], 1, fields[field])))
 	}
 	d.time, d.dataHash, d.validatorsHash, d.proposer = at.time(), fields[fieldData], fields[fieldValidators], fields[fieldProposer]
+	d.appHash = fields[fieldApp]
 	parent, _ := readBlockID(last)
 	copy(d.parent[:], parent)
 	protocol, _ := version.uint(1), version.uint(2)

@@ -265,7 +265,7 @@ func TestAKeyThatOwesItsFenceDoesNotTakeThatOfASpare(t *testing.T) {
 		last := spare.store.tip()
 		first.Learn(last)
 		if a.within(time.Minute, func() bool { return first.Status().LastSigned > last.Height }) {
-			t.Errorf("it signs above the spare's fence %+v", last.Manifest.Fences.Of(movedKey))
+			t.Errorf("it signs above the spare's fence %+v", last.Fences.Of(movedKey))
 		}
 	})
 }

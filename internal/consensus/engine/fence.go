@@ -9,7 +9,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/rejoin"
 	"tidewater.example/megablock/internal/mesh"
@@ -17,7 +17,7 @@ import (
 
 // This file has the chain remember that a key has started on a machine without a [Memo], so that no peer needs to.
 //
-// From format 4 each manifest has the validators' [format.Fences]. A key without a memo asks for a new fence, and signs
+// Each header has the validators' [certificate.Fences]. A key without a memo asks for a new fence, and signs
 // only above a block that has it. To sign at the same height, another machine with that key needs the certificate
 // of the height below, and there it finds a fence that its own memo does not know. docs/design/rejoining.md has the argument.
 //
@@ -51,48 +51,44 @@ func (f *fenceRequests) of(validator int) fenceRequest {
 	return f.byValidator[validator]
 }
 
-// next returns the fence whose request the precommits for a manifest carry. Each slot has the first claim at
+// next returns the fence whose request the precommits for a block carry, given its height and its fences. Each slot has the first claim at
 // the heights that it leaves as a remainder, so the honest agree there whatever a liar has asked of some of them.
-func (f *fenceRequests) next(m *format.Manifest, slots int) (_ format.Fence, found bool) {
+func (f *fenceRequests) next(height format.Height, fences certificate.Fences, slots int) (_ certificate.Fence, found bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for i := range slots {
-		validator := (int(m.Height%format.Height(slots)) + i) % slots
-		if r := f.byValidator[validator]; m.Fences.Of(validator).Height <= r.above && r.above <= m.Height && m.Height <= r.through {
-			return format.Fence{Validator: validator, Mark: r.mark}, true
+		validator := (int(height%format.Height(slots)) + i) % slots
+		if r := f.byValidator[validator]; fences.Of(validator).Height <= r.above && r.above <= height && height <= r.through {
+			return certificate.Fence{Validator: validator, Mark: r.mark}, true
 		}
 	}
-	return format.Fence{}, false
+	return certificate.Fence{}, false
 }
 
 // withRequest returns the time of a precommit for a block, in the same millisecond.
 func (e *Engine) withRequest(at time.Time, block *types.Block) time.Time {
-	m, err := format.ParseManifest(block.Txs[0])
-	if err != nil || !e.hasFormat(genesis.Format4, m.Height) {
-		return at
-	}
 	at = at.Truncate(time.Millisecond)
-	if fence, found := e.voter.requests.next(m, e.size()); found {
+	if fence, found := e.voter.requests.next(format.Height(block.Height), certificate.FencesIn(block.AppHash), e.size()); found {
 		return at.Add(time.Duration(1 + fence.Validator + fence.Mark*format.MaxValidators))
 	}
 	return at
 }
 
-// fencesAbove returns those of a block that stands on a manifest, which is nil at the genesis, and holds precommits for it.
+// fencesAbove returns those of a block that stands on a parent, and holds precommits for it.
 // A request counts if a blocking share carries it, of which some is honest.
-func (all *rosters) fencesAbove(below *format.Manifest, commit *types.Commit) format.Fences {
-	if below == nil || !all.hasFormat(genesis.Format4, below.Height) {
+func (all *rosters) fencesAbove(below parent, commit *types.Commit) certificate.Fences {
+	if below.height == 0 {
 		return nil
 	}
-	r, fences, carried := all.at(below.Height), below.Fences, map[int]int64{}
+	r, fences, carried := all.at(below.height), below.fences, map[int]int64{}
 	for _, voter := range r.Index {
 		if precommit := r.precommitIn(commit, voter); precommit != nil {
 			carried[precommit.Timestamp.Nanosecond()%int(time.Millisecond)-1] += r.power(voter)
 		}
 	}
 	for _, request := range slices.Sorted(maps.Keys(carried)) {
-		fence := format.Fence{Validator: request % format.MaxValidators, Height: below.Height + 1, Mark: request / format.MaxValidators}
-		if carried[request] >= r.blocking && request >= 0 && fence.Mark <= format.MaxFenceMark {
+		fence := certificate.Fence{Validator: request % format.MaxValidators, Height: below.height + 1, Mark: request / format.MaxValidators}
+		if carried[request] >= r.blocking && request >= 0 && fence.Mark <= certificate.MaxFenceMark {
 			fences = fences.With(fence)
 		}
 	}
@@ -100,9 +96,9 @@ func (all *rosters) fencesAbove(below *format.Manifest, commit *types.Commit) fo
 }
 
 // newestFences returns those of the newest certificate.
-func (e *Engine) newestFences() format.Fences {
+func (e *Engine) newestFences() certificate.Fences {
 	if newest := e.ahead.last(); newest != nil {
-		return newest.Manifest.Fences
+		return newest.Fences
 	}
 	return nil
 }
@@ -115,6 +111,10 @@ type fencing struct {
 	// That is so after a recovery, since the chain had halted without the key. Until then only its stint guards it.
 	Owed format.Height
 }
+
+// owedSinceUpgrade is [fencing.Owed] for the memo of a release whose headers had no fences. Such a key may have left
+// another machine behind, which only a fence would show. No recovery of it has relied on any peer.
+const owedSinceUpgrade = 1
 
 func (v *voter) setFencing(f fencing) {
 	v.fencing = f
@@ -153,8 +153,8 @@ func (v *voter) dropMemo() {
 	v.voidMemo(0)
 }
 
-// markOf returns the [format.Fence.Mark] of a recovery in some stint.
-func markOf(stint uint64) int { return 1 + int(stint%format.MaxFenceMark) }
+// markOf returns the [certificate.Fence.Mark] of a recovery in some stint.
+func markOf(stint uint64) int { return 1 + int(stint%certificate.MaxFenceMark) }
 
 // askForFence tells every validator, once in a [repairTick], which fence the key waits for or owes.
 func (v *voter) askForFence(wanted format.Height, now time.Time) {
@@ -162,7 +162,7 @@ func (v *voter) askForFence(wanted format.Height, now time.Time) {
 	if wanted == 0 {
 		request = wire.FenceRequest{Above: v.fencing.Owed, Mark: markOf(v.notedStint.Number)}
 	}
-	if newest := e.Newest(); request.Above == 0 || newest+requestLife < request.Above || !e.hasFormat(genesis.Format4, newest) || now.Sub(v.asked) < repairTick {
+	if request.Above == 0 || e.Newest()+requestLife < request.Above || now.Sub(v.asked) < repairTick {
 		return
 	}
 	v.asked = now
@@ -186,7 +186,7 @@ func (v *voter) hearRequest(from mesh.Peer, message []byte) {
 // for a fence of its own, and got that so long after its last answer that it may have been wiped in between.
 func (v *voter) remembers(validator int) bool {
 	owed := format.Height(v.owed.Load())
-	if owed == 0 || validator == v.self {
+	if owed <= owedSinceUpgrade || validator == v.self {
 		return true
 	}
 	kept, reliedOn := v.lastKeptBy(validator)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"strings"
@@ -13,8 +14,8 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
-	"tidewater.example/megablock/internal/consensus/certificate/comet"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
@@ -23,28 +24,53 @@ import (
 func TestAFailBackIsNoticedAlthoughOnlyALiarHasMetBothMachines(t *testing.T) {
 	t.Parallel()
 	for _, f := range []failBack{{}, {unused: true}, {emptied: true}, {gone: true}} {
-		if f.unreached, f.fences = true, true; f.signsAgain(t) {
+		if f.unreached, f.format = true, genesis.Format4; f.signsAgain(t) {
 			t.Errorf("%+v: it has signed there again", f)
 		}
 	}
-	if !(failBack{unreached: true}).signsAgain(t) {
+	if !(failBack{unreached: true, gone: true, unrecorded: true}).signsAgain(t) {
 		t.Error("the script has failed: it needs no fence")
 	}
 }
 
-func TestAFailBackBesideALiarIsNoticedUnderFormat3(t *testing.T) {
+func TestAFailBackBesideALiarIsNoticedUnderEveryFormat(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "before format 4 only the validators that have met a spare know of it")
-	if (failBack{unreached: true, format3: true}).signsAgain(t) {
-		bug.Errorf("it has signed there again")
+	for number := range uint64(genesis.Format4) {
+		if (failBack{unreached: true, format: number + 1}).signsAgain(t) {
+			t.Errorf("under format %d it has signed there again", number+1)
+		}
 	}
+}
+
+// A machine that the key left under that release finds this fence when it comes back.
+func TestTheMemoOfAnEarlierReleaseGetsItsKeyAFence(t *testing.T) {
+	t.Parallel()
+	const upgraded, absent = 1, 3
+	inFencedArena(t, upgraded, func(t *testing.T, a *arena, s *seat) {
+		a.stop(upgraded, absent)
+		content := s.memo().Read()
+		earlier := content[:len(content)-binary.Size(fencing{})]
+		check(t, s.memo().Write(earlier))
+		if a.start(upgraded); !a.decidesWithin(witnessPatience, s.Newest()+6, upgraded) || s.newestFences().Of(upgraded).Mark == 0 || s.voter.owed.Load() > 0 {
+			t.Fatalf("it says %q, and the chain has the fences %v", s.Status().Reason, s.newestFences())
+		}
+
+		a.stop(upgraded)
+		left := must.Get(parseReminder(s.memo().Read()))
+		left.Stint = stint{left.Stint.Number + 1, math.MaxUint64} // so that no peer's word voids it
+		must.Get(left.write(s.memo()))
+		check(t, s.memo().Write(s.memo().Read()[:len(earlier)]))
+		if a.start(upgraded); a.advancesWithin(time.Minute) {
+			t.Error("a machine with another stint has taken that fence for its own")
+		}
+	})
 }
 
 // The first machine and its honest peer see just what they would if the spare had never run.
 func TestAFailBackIsNoticedByAValidatorThatWasNamedAsGone(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Expect(t, "a spare that is recovered without a validator leaves no trace there until the chain has its fence")
-	if (failBack{unreached: true, fences: true, gone: true, unrecorded: true}).signsAgain(t) {
+	if (failBack{unreached: true, format: genesis.Format4, gone: true, unrecorded: true}).signsAgain(t) {
 		bug.Errorf("it has signed there again")
 	}
 }
@@ -103,15 +129,17 @@ func TestAProposerCannotChooseTheFences(t *testing.T) {
 		a.stop(0, 1, 2, 3)
 		e := a.seats[voter].Engine
 		tip, turn := e.store.tip(), wire.Turn{Height: e.store.height() + 1}
-		proposer, held := e.proposers.of(turn), tip.Manifest.Fences
-		for name, fences := range map[string]format.Fences{
-			"": held, "none": nil, "another": held.With(format.Fence{Validator: 2, Height: turn.Height}),
-			"a later one": held.With(format.Fence{Validator: wiped, Height: turn.Height}),
+		proposer, held := e.proposers.of(turn), tip.Fences
+		for name, fences := range map[string]certificate.Fences{
+			"": held, "none": nil, "another": held.With(certificate.Fence{Validator: 2, Height: turn.Height}),
+			"a later one": held.With(certificate.Fence{Validator: wiped, Height: turn.Height}),
 		} {
-			m := &format.Manifest{Height: turn.Height, Draw: e.roster().order.Draw(tip.Manifest, certificatetest.Key(proposer)), Fences: fences}
+			m := &format.Manifest{Height: turn.Height, Draw: e.roster().order.Draw(tip.Manifest, certificatetest.Key(proposer))}
 			m.Root = m.CombinedRoot()
-			judge := &session{Engine: e, seated: e.roster()}
-			err := judge.checkManifest(Round{Height: turn.Height, Proposer: mesh.Peer(proposer)}, m.Encode(), must.Get(comet.Decode(tip.Bytes)).Commit)
+			judge := &session{Engine: e, seated: e.roster(), parent: must.Get(e.parentOf(tip))}
+			block := e.makeBlock(judge.parent, m.Encode(), judge.parent.commit, e.roster().addressOf(proposer))
+			block.AppHash = fences.AppHash(judge.parent.root)
+			err := judge.checkManifest(Round{Height: turn.Height, Proposer: mesh.Peer(proposer)}, block)
 			if (err == nil) != (name == "") {
 				t.Errorf("%q: %v", name, err)
 			}

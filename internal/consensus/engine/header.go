@@ -29,6 +29,7 @@ type parent struct {
 	time    time.Time
 	commit  *types.Commit // which names the block
 	root    []byte
+	fences  certificate.Fences
 	results []byte
 }
 
@@ -45,7 +46,7 @@ func (all *rosters) parentOf(c *certificate.Certificate) (parent, error) {
 	if !bytes.Equal(d.ValidatorsHash, all.at(c.Height).Hash) {
 		return parent{}, certificate.ErrUnknownRoster
 	}
-	return parent{c.Height, d.Time, d.Commit, c.Manifest.Root[:], oneEmptyResult}, nil
+	return parent{c.Height, d.Time, d.Commit, c.Manifest.Root[:], c.Fences, oneEmptyResult}, nil
 }
 
 // oneEmptyResult is the hash of the results of a block's one transaction, the manifest.
@@ -75,7 +76,7 @@ func (all *rosters) makeBlock(below parent, manifest []byte, commit *types.Commi
 	height := below.height + 1
 	block := types.MakeBlock(int64(height), types.Txs{manifest}, commit, nil)
 	block.Populate(cmtversion.Consensus{Block: version.BlockProtocol}, all.chainID, at, below.commit.BlockID,
-		all.at(height).Hash, all.at(height+1).Hash, all.parametersHash(), below.root, below.results, builder)
+		all.at(height).Hash, all.at(height+1).Hash, all.parametersHash(), all.fencesAbove(below, commit).AppHash(below.root), below.results, builder)
 	return block
 }
 
@@ -96,7 +97,9 @@ func (all *rosters) checkHeader(below parent, block *types.Block) error {
 			return err
 		}
 	}
-	if !block.HashesTo(all.makeBlock(below, block.Txs[0], block.LastCommit, block.ProposerAddress).Hash()) {
+	// The fences are checked only in a new block. One that an earlier release has locked on has none, whatever its precommits say.
+	made := all.makeBlock(below, block.Txs[0], block.LastCommit, block.ProposerAddress)
+	if made.AppHash = certificate.FencesIn(block.AppHash).AppHash(below.root); !block.HashesTo(made.Hash()) {
 		return errors.New("a header that does not follow from its parent and its precommits")
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/consensus/budget"
+	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
@@ -53,29 +54,27 @@ func parseManifest(round Round, encoded []byte) (*format.Manifest, error) {
 	return manifest, err
 }
 
-// complete fills in the fields of a new manifest that are the engine's. It takes the precommits that the block will hold.
-func (s *session) complete(round Round, built []byte, commit *types.Commit) ([]byte, error) {
+// complete fills in the draw of a new manifest.
+func (s *session) complete(round Round, built []byte) ([]byte, error) {
 	manifest, err := parseManifest(round, built)
 	if err != nil {
 		return nil, err
 	}
-	below := manifestOf(s.store.tip())
-	manifest.Draw, manifest.Fences = s.seated.order.Draw(below, s.voter.keysAt(round.Height).node), s.fencesAbove(below, commit)
+	manifest.Draw = s.seated.order.Draw(manifestOf(s.store.tip()), s.voter.keysAt(round.Height).node)
 	return manifest.Encode(), nil
 }
 
-// checkManifest is all that the engine asks of a proposed manifest. One with a polka has the
+// checkManifest is all that the engine asks of a proposed manifest, and of the fences in its header. One with a polka has the
 // draw of an earlier round's proposer, and honest voters have checked it there.
-func (s *session) checkManifest(round Round, encoded []byte, commit *types.Commit) error {
-	manifest, err := parseManifest(round, encoded)
+func (s *session) checkManifest(round Round, block *types.Block) error {
+	manifest, err := parseManifest(round, block.Txs[0])
 	if err != nil || round.Polka {
 		return err
 	}
-	below := manifestOf(s.store.tip())
-	if !slices.Equal(manifest.Fences, s.fencesAbove(below, commit)) {
+	if !slices.Equal(certificate.FencesIn(block.AppHash), s.fencesAbove(s.parent, block.LastCommit)) {
 		return errors.New("fences that do not follow from the block's precommits")
 	}
-	return s.seated.order.Check(below, int(round.Proposer), manifest.Draw)
+	return s.seated.order.Check(manifestOf(s.store.tip()), int(round.Proposer), manifest.Draw)
 }
 
 // propose takes this validator's turn. It proposes its valid block if it has one, since
@@ -107,7 +106,7 @@ func (s *session) proposeNew(round Round) error {
 	}
 	commit := s.parent.commit // Precommits that have come since the decision count toward the block's time too.
 	s.inbox.read(s.parent.height, func(shelf *shelf) { commit = shelf.roster.fill(commit, shelf.votes) })
-	if manifest, err = s.complete(round, manifest, commit); err != nil {
+	if manifest, err = s.complete(round, manifest); err != nil {
 		return err
 	}
 	block, err := hold(s.makeBlock(s.parent, manifest, commit, s.seated.addressOf(s.voter.self)))
@@ -138,7 +137,7 @@ func (s *session) accepts(block *heldBlock) bool {
 	round.HeaderTime = block.Time.UnixMilli()
 	round.Polka, round.Valid = s.hasPolka(name), s.inbox.valid(round.Height).is(name)
 	// A manifest that was right for one round is wrong as a new one of the next.
-	if s.checkManifest(round, manifest, block.LastCommit) != nil {
+	if s.checkManifest(round, block.Block) != nil {
 		return false
 	}
 	if !round.Polka && !s.isTimely(round.Height, block.Time) {

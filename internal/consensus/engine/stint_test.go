@@ -26,11 +26,10 @@ type failBack struct {
 	skew       time.Duration // of the spare's clock
 	unused     bool          // the first machine has never run
 	unreached  bool          // the spare never reaches that honest validator
-	format3    bool
-	fences     bool // format 4
-	unrecorded bool // the chain has yet to record the spare's fence
-	emptied    bool // that validator loses the engine's directory before the first machine starts
-	gone       bool // the spare's operator recovers it, and names that validator as gone
+	format     uint64        // the charter's, unless it is zero
+	unrecorded bool          // the chain has yet to record the spare's fence
+	emptied    bool          // that validator loses the engine's directory before the first machine starts
+	gone       bool          // the spare's operator recovers it, and names that validator as gone
 }
 
 // hasPrevoted returns whether its last prevote is in the first round of a height.
@@ -44,10 +43,8 @@ func (f failBack) signsAgain(t *testing.T) (again bool) {
 	const honest, victim, absent, liar = 0, 1, 2, 3
 	const last format.Height = 30
 	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
-		if f.fences {
-			a.useFormat(genesis.Format4)
-		} else if f.format3 {
-			a.useFormat(genesis.Format3)
+		if f.format > 0 {
+			a.useFormat(f.format)
 		}
 		first, spare := a.seats[victim], &seat{fs: vfs.NewMem(), chain: &fakeChain{self: victim}}
 		var healed atomic.Bool
@@ -102,7 +99,7 @@ func (f failBack) signsAgain(t *testing.T) (again bool) {
 
 func TestAKeyDoesNotSignAgainWhatItHasSignedOnASpareMachine(t *testing.T) {
 	t.Parallel()
-	for _, f := range []failBack{{}, {skew: -time.Hour}, {unused: true}, {emptied: true}, {format3: true}} {
+	for _, f := range []failBack{{}, {skew: -time.Hour}, {unused: true}, {emptied: true}, {format: genesis.Format3}} {
 		if f.signsAgain(t) {
 			t.Errorf("%+v: it has signed there again", f)
 		}

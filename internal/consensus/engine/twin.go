@@ -1,7 +1,7 @@
 package engine
 
 import (
-	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/signer"
 )
 
@@ -18,7 +18,7 @@ const maxOustings = 2
 const whyOusted = "another machine keeps taking the key over, so this one stays silent: stop one of the two, and restart this one if it is to vote"
 
 // heedTwin takes a fence that the memo does not know.
-func (v *voter) heedTwin(fence format.Fence) {
+func (v *voter) heedTwin(fence certificate.Fence) {
 	// While a request of this machine is open, the fence may be the answer to that, or to one of its earlier runs.
 	if asked := v.requests.of(v.self).above; v.fencing.Owed > 0 || asked > 0 && asked >= v.fencing.Known {
 		return

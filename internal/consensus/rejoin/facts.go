@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/power"
 	"tidewater.example/megablock/internal/consensus/signer"
 )
@@ -43,9 +44,8 @@ type Facts struct {
 	// MayEndEra says that the open height is the last of its validators, and that enough of those have testified.
 	MayEndEra bool
 
-	// HasFences says whether the chain records starts, and Fence is this validator's in the newest certificate.
-	HasFences bool
-	Fence     format.Fence
+	// Fence is this validator's in the newest certificate.
+	Fence certificate.Fence
 }
 
 // A Peer is what one validator, this one included, has said since the start.

@@ -113,7 +113,7 @@ func (m *Machine) Next(f *Facts, now time.Time) (step Step) {
 }
 
 // sitOut is the usual way back. Its action, once there is one, is to leave to the others all heights through the step's.
-// Under format 4 that waits for a fence. It must lie one height further than the key may have signed, and
+// That waits for a fence. It must lie one height further than the key may have signed, and
 // so above all that a machine which still owes its own would pass over.
 func (m *Machine) sitOut(f *Facts, bounded bool, then Action) Step {
 	if m.blindThrough == 0 && f.KnowsRosters && bounded {
@@ -122,8 +122,6 @@ func (m *Machine) sitOut(f *Facts, bounded bool, then Action) Step {
 	switch wanted := m.blindThrough + 1; {
 	case m.blindThrough == 0:
 		return Step{State: Asking}
-	case !f.HasFences:
-		return Step{State: SittingOut, Action: then, Height: m.blindThrough}
 	case f.Fence.Height <= wanted || f.Fence.Mark != 0:
 		return Step{State: SittingOut, Wanted: max(wanted, f.Fence.Height)}
 	}

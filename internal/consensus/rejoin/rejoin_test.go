@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/signer"
 )
 
@@ -17,7 +17,7 @@ func started(record signer.Record) *Facts {
 	for i := range 4 {
 		roster = append(roster, genesis.Validator{Name: fmt.Sprint("v", i), Power: 1})
 	}
-	return &Facts{Record: &record, Newest: 10, Open: roster, Ahead: roster, KnowsRosters: true, Peers: make([]Peer, 4), Settled: Unsettled, HasFences: true}
+	return &Facts{Record: &record, Newest: 10, Open: roster, Ahead: roster, KnowsRosters: true, Peers: make([]Peer, 4), Settled: Unsettled}
 }
 
 // hear has some validators answer about the open height, after they have precommitted in a round.
@@ -45,20 +45,14 @@ func TestALostRecordSitsOutUntilTheChainHasItsFence(t *testing.T) {
 	m.expect(t, f, Step{State: Asking})
 	f.KnowsRosters = true
 	m.expect(t, f, Step{State: SittingOut, Wanted: 13})
-	f.Newest, f.Fence = 20, format.Fence{Height: 13}
+	f.Newest, f.Fence = 20, certificate.Fence{Height: 13}
 	m.expect(t, f, Step{State: SittingOut, Wanted: 13})
-	f.Fence = format.Fence{Height: 15, Mark: 7} // for which another machine had asked
+	f.Fence = certificate.Fence{Height: 15, Mark: 7} // for which another machine had asked
 	m.expect(t, f, Step{State: SittingOut, Wanted: 15})
-	f.Fence = format.Fence{Height: 16}
+	f.Fence = certificate.Fence{Height: 16}
 	m.expect(t, f, Step{State: SittingOut, Action: Abstain, Height: 20, Fenced: true})
 	f.Record, f.Permitted = &signer.Record{Abstain: 20}, true
 	m.expect(t, f, Step{State: Voting})
-}
-
-func TestBeforeFormat4ALostRecordAbstainsForTwoHeights(t *testing.T) {
-	f := started(signer.Record{Lost: true})
-	f.Bounded, f.HasFences = true, false
-	new(Machine).expect(t, f, Step{State: SittingOut, Action: Abstain, Height: 12})
 }
 
 func TestAnOperatorsRecoveryHearsAllThatAreNotGoneTwice(t *testing.T) {

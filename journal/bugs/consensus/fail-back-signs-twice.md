@@ -24,5 +24,5 @@ Its author saw that the fence left this, and showed it with seven engines in fak
 
 ## A witness that came back by a fresh block
 
-Hearsay left that, and format 4 ends it: [the chain remembers](../../decisions/fences-in-the-chain.md). `TestAFailBackIsNoticedAfterItsWitnessHasComeBackByAFreshBlock` and `TestAFailBackIsNoticedAlthoughNoPeerRemembersTheSpare` pass.
+Hearsay left that, and fences in the headers end it: [the chain remembers](../../decisions/fences-in-the-chain.md). `TestAFailBackIsNoticedAfterItsWitnessHasComeBackByAFreshBlock` and `TestAFailBackIsNoticedAlthoughNoPeerRemembersTheSpare` pass.
 `TestAFailBackIsNoticedByAValidatorThatWasNamedAsGone` is still expected to fail, and is a limit.

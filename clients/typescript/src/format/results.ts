@@ -35,7 +35,6 @@ export function decodeManifest(bytes: Uint8Array): Manifest {
     r.raw(80 + 7 * 32); // the draw
     const applications = r.list(() => ({ segments: r.number(), ...(r.uint(), roots()) }), mostApplications);
     const [node, combined] = [roots(), r.raw(32)];
-    if (r.left > 0) wellFormed(r.list(() => [r.uint(), r.uint(), r.uint()]).length > 0, "an empty list of fences");
     const leaves = [...applications, node].map((part) => hash(tag(0), part.state, part.results));
     wellFormed(equal(combined, fold(leaves)), "a manifest's roots do not make its combined root");
     return { height, time, transcript, applications, node, combined };

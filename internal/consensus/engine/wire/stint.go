@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/consensus/certificate"
 )
 
 // A Stint says that a validator's key is in use on some machine, from one boot.
@@ -42,10 +43,10 @@ func ReadStints(r *codec.Reader) []Stint {
 	return codec.List(r, KeptStints, ed25519.SignatureSize, "stints", readStint)
 }
 
-// A FenceRequest asks that the chain give its sender a new [format.Fence].
+// A FenceRequest asks that the chain give its sender a new [certificate.Fence].
 type FenceRequest struct {
 	Above format.Height // the height above which the fence must lie
-	Mark  int           // see [format.Fence]
+	Mark  int           // see [certificate.Fence]
 }
 
 // Append appends the encoding of f.
@@ -56,6 +57,6 @@ func (f FenceRequest) Append(b []byte) []byte {
 // ParseFenceRequest decodes what [FenceRequest.Append] wrote.
 func ParseFenceRequest(b []byte) (FenceRequest, error) {
 	return codec.Parse(b, func(r *codec.Reader) FenceRequest {
-		return FenceRequest{Above: format.Height(r.Int(math.MaxInt, "height")), Mark: r.Int(format.MaxFenceMark, "mark")}
+		return FenceRequest{Above: format.Height(r.Int(math.MaxInt, "height")), Mark: r.Int(certificate.MaxFenceMark, "mark")}
 	})
 }

@@ -1,10 +1,11 @@
-package format
+package certificate
 
 import (
 	"cmp"
 	"math"
 	"slices"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
 )
 
@@ -12,7 +13,7 @@ import (
 // on a machine with no proof of its own past: a spare, or one that was wiped or rebooted.
 type Fence struct {
 	Validator int // its slot
-	Height    Height
+	Height    format.Height
 	// Mark is zero if the key has waited for this fence. If it was already signing, after
 	// a recovery, the mark lets its machine tell the fence from another machine's.
 	Mark int
@@ -21,7 +22,7 @@ type Fence struct {
 // MaxFenceMark bounds [Fence.Mark], so that there are under a million pairs of a slot and a mark.
 const MaxFenceMark = 243
 
-// Fences has the [Fence] of each validator that has one, by rising slot. It is empty before format 4.
+// Fences has the [Fence] of each validator that has one, by rising slot.
 type Fences []Fence
 
 func (f Fences) find(validator int) (int, bool) {
@@ -46,32 +47,37 @@ func (f Fences) With(fence Fence) Fences {
 	return slices.Insert(f, i, fence)
 }
 
-// append appends nothing for no fences, so that a manifest without any has its encoding of before format 4.
-func (f Fences) append(b []byte) []byte {
+// AppHash returns that field of a header: the combined root of the height below, and then the fences, if there are any.
+// Clients of every release take a field of any length there, and the room that they allow for each precommit holds a fence too.
+func (f Fences) AppHash(root []byte) []byte {
 	if len(f) == 0 {
-		return b
+		return root
 	}
-	return codec.AppendList(b, f, func(fence Fence, b []byte) []byte {
+	return codec.AppendList(slices.Clip(root), f, func(fence Fence, b []byte) []byte {
 		return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, fence.Validator), fence.Height), fence.Mark)
 	})
 }
 
-// readFences reads what is left of a manifest.
-func readFences(r *codec.Reader) Fences {
-	if r.Len() == 0 {
+// FencesIn undoes [Fences.AppHash]. It returns none for a list that is malformed, for which no honest validator votes.
+func FencesIn(appHash []byte) Fences {
+	if len(appHash) <= len(format.Hash{}) {
 		return nil
 	}
+	fences, err := codec.Parse(appHash[len(format.Hash{}):], readFences)
+	if err != nil {
+		return nil
+	}
+	return fences
+}
+
+func readFences(r *codec.Reader) Fences {
 	previous := -1
-	f := codec.List(r, MaxValidators, 3, "fences", func(r *codec.Reader) Fence {
-		fence := Fence{r.Int(MaxValidators-1, "validator"), Height(r.Int(math.MaxInt, "height")), r.Int(MaxFenceMark, "mark")}
+	return codec.List(r, format.MaxValidators, 3, "fences", func(r *codec.Reader) Fence {
+		fence := Fence{r.Int(format.MaxValidators-1, "validator"), format.Height(r.Int(math.MaxInt, "height")), r.Int(MaxFenceMark, "mark")}
 		if fence.Validator <= previous || fence.Height == 0 {
 			r.Fail("fences out of order, or at height zero")
 		}
 		previous = fence.Validator
 		return fence
 	})
-	if len(f) == 0 {
-		r.Fail("an empty list of fences")
-	}
-	return f
 }
