@@ -140,8 +140,8 @@ func wipeBesideAnOldMachine(t *testing.T, prepare func(a *arena, victim *seat), 
 		a.traitor(traitor)
 		a.start(laggard, victim)
 		record := s.voter.signer.Record
-		if a.within(2*witnessPatience, func() bool { return !record().Lost }) {
-			t.Fatalf("the key has signed at height %d, and may again above %d", signed, record().Abstain)
+		if a.within(2*witnessPatience, func() bool { return !record().Lost || s.voter.sitsOutThrough() > 0 }) {
+			t.Fatalf("the key has signed at height %d, and may again above %d", signed, s.voter.sitsOutThrough())
 		}
 		if reason := s.Status().Reason; !strings.Contains(reason, says) {
 			t.Errorf("it says: %s", reason)

@@ -204,3 +204,9 @@ func TestEveryKeyGetsItsFenceAfterABlackout(t *testing.T) {
 		}
 	})
 }
+
+// sitsOutThrough returns the height through which a key has found that it may have signed, or zero while nothing bounds that.
+// Its record shows such a height only once the fence has come, which a halted chain keeps back.
+func (v *voter) sitsOutThrough() format.Height {
+	return max(v.signer.Record().Abstain, max(v.lastStep.Load().Wanted, 1)-1)
+}

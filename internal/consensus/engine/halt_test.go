@@ -250,7 +250,7 @@ func TestAWipedValidatorDoesNotVouchForItself(t *testing.T) {
 
 	c.start(ahead)
 	var through format.Height
-	c.await("it to abstain", func() bool { through = c.nodes[wiped].voter.signer.Record().Abstain; return through > 0 })
+	c.await("it to abstain", func() bool { through = c.nodes[wiped].voter.sitsOutThrough(); return through > 0 })
 	if through < signedThrough {
 		t.Errorf("it abstains through height %d, and had signed at %d", through, signedThrough)
 	}

@@ -140,7 +140,7 @@ func TestWipedValidatorsDoNotVouchForEachOther(t *testing.T) {
 	c.nodes[3].wrap = func(n mesh.Network) mesh.Network { return answered{n, &answers} }
 	c.start(2, 3)
 	c.await("answers from all", func() bool { return answers[0].Load() > 1 && answers[1].Load() > 1 && answers[2].Load() > 3 })
-	if _, known := c.nodes[3].Current(); known || !c.nodes[3].voter.signer.Record().Lost {
+	if _, known := c.nodes[3].Current(); known || c.nodes[3].voter.sitsOutThrough() > 0 || !c.nodes[3].voter.signer.Record().Lost {
 		t.Errorf("it has taken a wiped validator's word: %+v", c.nodes[3].voter.signer.Record())
 	}
 }
@@ -171,7 +171,7 @@ func TestAnOldRecordIsNoticedAlone(t *testing.T) {
 			c.stop(0)
 			restore(c, backup)
 			c.start(0)
-			if _, known := c.nodes[0].Current(); known || !c.nodes[0].voter.signer.Record().Lost {
+			if _, known := c.nodes[0].Current(); known || c.nodes[0].voter.sitsOutThrough() > 0 || !c.nodes[0].voter.signer.Record().Lost {
 				t.Errorf("it trusts its record: %+v", c.nodes[0].voter.signer.Record())
 			}
 		})

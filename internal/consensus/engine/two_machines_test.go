@@ -48,12 +48,11 @@ func TestAKeyThatIsYetToStartDoesNotVouchForTheOneInForce(t *testing.T) {
 		a.moveTo(moved, clean)
 		a.traitor(traitor)
 		a.start(laggard, victim)
-		record := s.voter.signer.Record
-		if a.within(2*witnessPatience, func() bool { return record().Abstain > 0 || s.Status().Voting }) {
-			t.Fatalf("the key has signed at height %d, and may again above %d", signed, record().Abstain)
+		if a.within(2*witnessPatience, func() bool { return s.voter.sitsOutThrough() > 0 || s.Status().Voting }) {
+			t.Fatalf("the key has signed at height %d, and may again above %d", signed, s.voter.sitsOutThrough())
 		}
-		if a.moveTo(moved, old); !a.within(time.Minute, func() bool { return record().Abstain >= signed }) {
-			t.Errorf("once the old machine has answered, it abstains through %d of %d, and says: %s", record().Abstain, signed, s.Status().Reason)
+		if a.moveTo(moved, old); !a.within(time.Minute, func() bool { return s.voter.sitsOutThrough() >= signed }) {
+			t.Errorf("once the old machine has answered, it abstains through %d of %d, and says: %s", s.voter.sitsOutThrough(), signed, s.Status().Reason)
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/certificate/comet"
 )
 
@@ -45,6 +46,15 @@ func SignWith(key func(validator int) ed25519.PrivateKey, g *genesis.Genesis, ma
 
 // SignFor is [SignWith] for a later roster.
 func SignFor(roster genesis.Roster, key func(validator int) ed25519.PrivateKey, g *genesis.Genesis, manifest *format.Manifest, headerTime int64, signers ...int) []byte {
+	return sign(roster, key, g, manifest, headerTime, nil, signers)
+}
+
+// SignFenced is [Sign] for a header that has fences.
+func SignFenced(g *genesis.Genesis, manifest *format.Manifest, headerTime int64, fences certificate.Fences, signers ...int) []byte {
+	return sign(g.Roster(), Key, g, manifest, headerTime, fences.AppHash(manifest.Root[:]), signers)
+}
+
+func sign(roster genesis.Roster, key func(int) ed25519.PrivateKey, g *genesis.Genesis, manifest *format.Manifest, headerTime int64, appHash []byte, signers []int) []byte {
 	network, encoded := comet.NetworkOf(g, roster), manifest.Encode()
 	header := &types.Header{
 		Version:         cmtversion.Consensus{Block: version.BlockProtocol},
@@ -53,6 +63,7 @@ func SignFor(roster genesis.Roster, key func(validator int) ed25519.PrivateKey, 
 		Time:            time.UnixMilli(headerTime).UTC(),
 		DataHash:        types.Txs{encoded}.Hash(),
 		ValidatorsHash:  network.Validators.Hash(),
+		AppHash:         appHash,
 		ProposerAddress: network.Validators.Validators[0].Address,
 	}
 	commit := &types.Commit{
