@@ -37,6 +37,8 @@
   The twin saw its votes, sat out, and got another fence, four times in three seconds. Such a record now counts as lost, and a run that is ousted twice stays silent.
   To stay silent at once would strand a fail-back that a laggard and a liar had made current below the spare's fence.
   A machine that still owes its fence cannot tell a twin's from one of its own earlier runs, so it notices a twin only by its votes, as before.
+- **A machine with a validator's next keys silenced the one with its present keys.** Peers admit the next keys from their announcement, so such a machine without a memo got a fence for the slot at once.
+  `TestAKeyThatIsYetToStartDoesNotVouchToItself` hung so, once it ran with fences. Such a key now asks for a fence at the last height of the former, which that never signs above.
 
 ## What is left
 

@@ -162,7 +162,17 @@ func (v *voter) askForFence(wanted format.Height, now time.Time) {
 	if wanted == 0 {
 		request = wire.FenceRequest{Above: v.fencing.Owed, Mark: markOf(v.notedStint.Number)}
 	}
-	if request.Above == 0 || e.Newest()+requestLife < request.Above || now.Sub(v.asked) < repairTick {
+	if request.Above == 0 || now.Sub(v.asked) < repairTick {
+		return
+	}
+	// A fence is a slot's. One that came while the slot's former key still signs would silence the machine that has that key.
+	newest := e.Newest()
+	for carried := newest; carried <= newest+requestLife; carried++ {
+		if v.isAnothers(carried + 2) {
+			request.Above = max(request.Above, carried+1)
+		}
+	}
+	if request.Above > newest+requestLife {
 		return
 	}
 	v.asked = now
@@ -174,6 +184,11 @@ func (v *voter) askForFence(wanted format.Height, now time.Time) {
 			e.network.Send(validator, wire.FenceTopic, message)
 		}
 	}
+}
+
+// isAnothers reports whether this validator votes at a height with a key that this machine lacks.
+func (v *voter) isAnothers(height format.Height) bool {
+	return v.engine.at(height).power(v.self) > 0 && !v.isSeated(height)
 }
 
 func (v *voter) hearRequest(from mesh.Peer, message []byte) {

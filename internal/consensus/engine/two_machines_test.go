@@ -128,3 +128,25 @@ func TestAKeyThatIsAboutToRetireIsNoWitnessForItsSuccessor(t *testing.T) {
 		}
 	})
 }
+
+// The clean machine has no memo, and its peers admit it from the announcement. It must still vote from its first height.
+func TestTheFenceOfAKeyThatIsYetToStartDoesNotSilenceTheOneInForce(t *testing.T) {
+	const moved, absent = 1, 3
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		old, clean := a.seats[moved], a.announceMove(moved)
+		clean.fs = vfs.NewMem()
+		a.start(0, 1, 2, 3)
+		a.moveTo(moved, clean)
+		must.Get(clean.Await(t.Context(), 20))
+		a.stop(absent)
+		if a.moveTo(moved, old); !a.decidesWithin(time.Minute, keyChange-12, moved) {
+			t.Fatalf("the old machine says: %s", old.Status().Reason)
+		}
+		a.start(absent)
+		a.moveTo(moved, clean)
+		must.Get(clean.Await(t.Context(), keyChange-1))
+		if a.stop(absent); !a.decidesWithin(time.Minute, keyChange+3, moved) {
+			t.Errorf("the clean machine says %q beside the fences %v", clean.Status().Reason, clean.newestFences())
+		}
+	})
+}
