@@ -132,7 +132,7 @@ export class Node {
   fail(on) { if (on) fs.writeFileSync(`${this.home}/fail`, ""); else fs.rmSync(`${this.home}/fail`); }
   serveOnlyMembers(token) {
     this.token = token;
-    fs.appendFileSync(`${this.home}/config.toml`, `\n[api.members.auditor]\ntoken_hashes = ["${hex(H(token))}"]\n`);
+    fs.appendFileSync(`${this.home}/config.toml`, `\n[api.members.auditor]\nauditor = true\ntoken_hashes = ["${hex(H(token))}"]\n`);
   }
   upgrade(height) { fs.writeFileSync(`${this.home}/rules`, `${height}`); }
   rulesFrom(height) { edit(`${this.home}/config.toml`, (s) => `rules_from = ${height}\n${s}`); } // the same for the built-in applications

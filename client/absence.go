@@ -36,13 +36,41 @@ func (c *Client) ProveLapse(ctx context.Context, id format.ID, route Route) (boo
 }
 
 // TransactionOf returns the transaction that has a receipt, where [Client.Inspect] cannot since it waited and never ran.
-// It searches the heights that could have ordered it, as [Client.ProveLapse] does.
+// It searches the heights that could have ordered it, as [Client.ProveLapse] does. A member that may not
+// read those gets it too, if it has run and is in its scope.
 func (c *Client) TransactionOf(ctx context.Context, r *Receipt, route Route) (*format.Tx, error) {
 	tx, err := c.searchCuts(ctx, r.ID, min(r.Height, r.ID.Expiry()), route)
+	if IsOutOfScope(err) && r.Outcome.Status <= format.Rejected {
+		return c.ownTransaction(ctx, r, route)
+	}
 	if tx == nil && err == nil {
 		err = unverifiable("no height has ordered %s", r.ID)
 	}
 	return tx, err
+}
+
+// ownTransaction asks for a transaction beside its receipt. Its ID proves it.
+func (c *Client) ownTransaction(ctx context.Context, r *Receipt, route Route) (*format.Tx, error) {
+	request := &apiv1.GetReceiptsRequest{Ids: []string{r.ID.String()}, MinHeight: uint64(r.Height), WithTransactions: true}
+	return ask(ctx, c, ReadOptions{Route: route}, func(ctx context.Context, l *link) (*format.Tx, error) {
+		response, err := l.service.GetReceipts(ctx, connect.NewRequest(request))
+		if err != nil {
+			return nil, err
+		}
+		for _, fate := range response.Msg.GetFates() {
+			if tx, err := format.ParseTx(fate.GetTransaction()); err == nil && tx.ID == r.ID {
+				return tx, nil
+			}
+			switch fate.GetState() {
+			case apiv1.Fate_STATE_WITHHELD:
+				return nil, errWithheld
+			case apiv1.Fate_STATE_PRUNED:
+				return nil, &Error{Code: apiv1.ErrorCode_ERROR_CODE_PRUNED, Message: "the node has pruned the transaction"}
+			default:
+			}
+		}
+		return nil, unverifiable("a receipt without its transaction")
+	})
 }
 
 // searchCuts returns a transaction if some height up to last has ordered it, or else nil.

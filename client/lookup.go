@@ -57,7 +57,7 @@ func (c *Client) checkLapse(l *link, ids [][]byte, signature []byte) error {
 // Lookup finds out what has become of a transaction. A receipt proves itself.
 // Any other state does not, so the client asks on until more than a third of the
 // power agrees, or it has asked every endpoint that it can reach. It ignores
-// [ReadOptions.Height].
+// [ReadOptions.Height]. It fails with [IsOutOfScope] for a transaction that has run and is another member's.
 func (c *Client) Lookup(ctx context.Context, id format.ID, o ReadOptions) (*Fate, error) {
 	o.Height = max(id.Expiry(), 1)
 	if err := c.orient(ctx, o); err != nil {
@@ -109,6 +109,8 @@ func (c *Client) inquire(ctx context.Context, id format.ID, o ReadOptions) (*Fat
 	return q.leading, nil
 }
 
+var errWithheld = &Error{Code: apiv1.ErrorCode_ERROR_CODE_OUT_OF_SCOPE, Message: "the transaction has run, and is not in this credential's scope"}
+
 func (r reading) fate(id format.ID, reply *apiv1.GetReceiptsResponse) (*Fate, error) {
 	if len(reply.GetFates()) != 1 {
 		return nil, unverifiable("%d fates for one ID", len(reply.GetFates()))
@@ -122,6 +124,8 @@ func (r reading) fate(id format.ID, reply *apiv1.GetReceiptsResponse) (*Fate, er
 		fate.State = Pending
 	case apiv1.Fate_STATE_PRUNED:
 		fate.State = Pruned
+	case apiv1.Fate_STATE_WITHHELD:
+		return nil, errWithheld
 	case apiv1.Fate_STATE_FINAL:
 		receipt, err := r.receipt(id, told.GetReceipt(), reply.GetCertificates())
 		if err != nil {

@@ -51,7 +51,16 @@ func (s *session) explain(ctx context.Context, r *client.Receipt, tx *format.Tx)
 	if (tx == nil || tx.IsBundle()) && r.Outcome.Status <= format.Rejected {
 		inspecting, cancel := context.WithTimeout(ctx, explainFor)
 		defer cancel()
-		if details, err := s.Inspect(inspecting, r, tx == nil, client.ReadOptions{}); err != nil {
+		if details, err := s.Inspect(inspecting, r, tx == nil, client.ReadOptions{}); client.IsOutOfScope(err) {
+			if tx == nil {
+				if tx, _ = s.TransactionOf(inspecting, r, client.Route{}); tx != nil {
+					charge = s.viewCharge(ctx, r, tx, nil)
+				}
+			}
+			if tx == nil || tx.IsBundle() {
+				lacking = "its purses are in its megablock, which only an auditor may read"
+			}
+		} else if err != nil {
 			lacking = fmt.Sprintf("its megablock, which has the calls and purses, could not be read: %v", err)
 		} else if purses, ordered = details.Purses, details.Ordered; details.Tx != nil {
 			tx = details.Tx

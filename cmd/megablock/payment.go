@@ -137,11 +137,12 @@ func (s *session) conclude(ctx context.Context, r *client.Receipt, v receiptView
 // complete fetches what [session.explain] did without, if the verdict depends on it.
 func (s *session) complete(ctx context.Context, r *client.Receipt, v *receiptView) (err error) {
 	if v.Lacking != "" && (v.tx == nil || !r.Decides(v.tx)) {
-		details, err := s.Inspect(ctx, r, true, client.ReadOptions{})
-		if err != nil {
+		switch details, err := s.Inspect(ctx, r, true, client.ReadOptions{}); {
+		case err == nil:
+			v.tx, v.ranAsBundle = cmp.Or(v.tx, details.Tx), details.Ordered > 0
+		case !client.IsOutOfScope(err): // A member that may not read megablocks goes by the history of the reference.
 			return err
 		}
-		v.tx, v.ranAsBundle = cmp.Or(v.tx, details.Tx), details.Ordered > 0
 	}
 	if v.tx == nil {
 		v.tx, err = s.TransactionOf(ctx, r, client.Route{})

@@ -106,14 +106,14 @@ func TestMembersAndCertificatesChangeWithoutARestart(t *testing.T) {
 	}
 	v.Configure(func(c *config.Config) {
 		c.API.TLSCertificate, c.API.TLSKey = "api.pem", "api.key"
-		c.API.Members = map[string]config.Member{"shop": {Tokens: []format.Hash{sha256.Sum256([]byte("secret"))}}}
+		c.API.Members = map[string]config.Member{"shop": {Auditor: true, Tokens: []format.Hash{sha256.Sum256([]byte("secret"))}}}
 	})
 	Start(v)
 	Await(t, "the first member to be served", func() bool { return served(shop) })
 
 	WriteCertificate(t, v.Home) // and clients trust only the new one
 	v.Configure(func(c *config.Config) {
-		c.API.Members = map[string]config.Member{"bank": {Certificates: []format.Hash{sha256.Sum256(pair.Certificate[0])}}}
+		c.API.Members = map[string]config.Member{"bank": {Auditor: true, Certificates: []format.Hash{sha256.Sum256(pair.Certificate[0])}}}
 	})
 	Await(t, "a new member to be served under the new certificate", func() bool { return served(bank) })
 	refused := []string{"status", "--home", string(v.Home), "--ca", v.Home.Path("api.pem")}

@@ -128,7 +128,7 @@ func startVictim(t *testing.T, power int64) *victim {
 		v.Raw = apiv1connect.NewNodeServiceClient(&http.Client{Timeout: Patience}, "http://"+v.API, asMember)
 		v.Configure(func(c *config.Config) {
 			c.History.Archive = v.Power == 0
-			c.API.Members = map[string]config.Member{"bank": {Tokens: []format.Hash{format.Sum([]byte(n.Token))}}}
+			c.API.Members = map[string]config.Member{"bank": {Auditor: true, Tokens: []format.Hash{format.Sum([]byte(n.Token))}}}
 		})
 	}
 	v := &victim{n.Nodes[1], n.Nodes[0], &Books{Network: n}}

@@ -147,7 +147,7 @@ func TestAMembersCredentialAdmitsAFollower(t *testing.T) {
 		node.Configure(func(c *config.Config) { c.API.ServeAnyone = true })
 	}
 	v.Configure(func(c *config.Config) {
-		c.API.ServeAnyone, c.API.Members = false, map[string]config.Member{"bank": {Tokens: []format.Hash{sha256.Sum256([]byte(token))}}}
+		c.API.ServeAnyone, c.API.Members = false, map[string]config.Member{"bank": {Auditor: true, Tokens: []format.Hash{sha256.Sum256([]byte(token))}}}
 	})
 	givePass(v, f, time.Now().Add(-time.Hour))
 	givePass(stranger, stranger, time.Now().Add(pass.Life))

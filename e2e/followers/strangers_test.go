@@ -19,7 +19,7 @@ import (
 // admit leaves a node with one member, whose token is its name.
 func admit(v *Node, member string) {
 	v.Configure(func(c *config.Config) {
-		c.API.Members = map[string]config.Member{member: {Tokens: []format.Hash{sha256.Sum256([]byte(member))}}}
+		c.API.Members = map[string]config.Member{member: {Auditor: true, Tokens: []format.Hash{sha256.Sum256([]byte(member))}}}
 	})
 }
 

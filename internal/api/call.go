@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/internal/api/apicodec"
+	"tidewater.example/megablock/internal/api/scope"
 	"tidewater.example/megablock/internal/base/fair"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
@@ -51,7 +52,8 @@ type call struct {
 	// These are the connection's, unless the caller is a member.
 	holder fair.Holder
 	quotas *quotas
-	kind   kind // of the latest work that it has paid for, if any
+	scope  *scope.Scope // nil if it may read everything
+	kind   kind         // of the latest work that it has paid for, if any
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -170,6 +171,9 @@ func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1
 				return history.ErrNotYet
 			}
 			response.Fates = append(response.Fates, s.describeFate(id, f, proofs.wanted))
+			if f.State == history.Final && request.Msg.GetWithTransactions() {
+				return s.attachTransaction(response.Fates[len(response.Fates)-1], f.Receipt(false))
+			}
 			return nil
 		})
 		if err != nil {
@@ -181,7 +185,7 @@ func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1
 		if f.State != history.Final {
 			continue
 		}
-		if f.Receipt(false).Outputs.Size() > fateBytes/8 {
+		if f.Receipt(false).Outputs.Size() > fateBytes/8 || request.Msg.GetWithTransactions() {
 			if err := callOf(ctx).growReply(proto.Size(response.Fates[len(response.Fates)-1])); err != nil {
 				return nil, err
 			}
@@ -197,6 +201,26 @@ func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1
 	}
 	response.Height, response.LapseSignature = uint64(s.height()), s.signLapse(lapses)
 	return connect.NewResponse(response), nil
+}
+
+// transactionOf returns the transaction of a receipt, or nil for one that waited and never ran.
+func (s *Server) transactionOf(r format.Receipt) (*format.Tx, error) {
+	if s.config.Activity == nil {
+		return nil, errNoIndex
+	}
+	return s.config.Activity.TransactionOf(r)
+}
+
+// attachTransaction adds only one that has run. Any other is in no history, so it is in nobody's scope.
+func (s *Server) attachTransaction(fate *apiv1.Fate, r format.Receipt) error {
+	if r.Outcome.Status > format.Rejected {
+		return nil
+	}
+	tx, err := s.transactionOf(r)
+	if tx != nil {
+		fate.Transaction = bytes.Clone(tx.Bytes) // A reader that is slow must not keep whole batches in memory.
+	}
+	return err
 }
 
 var states = [...]apiv1.Fate_State{

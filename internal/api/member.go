@@ -7,13 +7,13 @@ import (
 	"crypto/subtle"
 	"crypto/tls"
 	"errors"
-	"maps"
 	"net/http"
 	"slices"
 	"strings"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/door"
+	"tidewater.example/megablock/internal/api/scope"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
@@ -22,6 +22,8 @@ import (
 type Member struct {
 	Tokens       []format.Hash
 	Certificates []format.Hash // of their DER encoding
+	// Scope is what it may read. Nil is everything.
+	Scope *scope.Scope
 }
 
 // memberPrefix makes a host of a member's name. No address has a space.
@@ -60,7 +62,8 @@ func newPass(member *host) *pass {
 
 // A credential is the hash of a token or of a certificate, and what it is good for.
 type credential struct {
-	hash format.Hash
+	hash  format.Hash
+	scope *scope.Scope
 	*pass
 }
 
@@ -71,6 +74,7 @@ type members struct {
 	anyone               *pass // nil unless strangers are served
 	hosts                map[string]*host
 	tokens, certificates []credential
+	auditors             []string // the names of those who may read everything
 }
 
 // replaced returns the members of another audience. Whoever stays keeps its pass, and what it has used of its shares.
@@ -85,18 +89,22 @@ func (m *members) replaced(a Audience, node *quotas) *members {
 	for name, member := range a.Members {
 		h := cmp.Or(m.hosts[name], &host{name: memberPrefix + name, member: true, quotas: node.below(nodeLimits)})
 		next.hosts[name] = h
-		next.tokens = append(next.tokens, renew(m.tokens, member.Tokens, h)...)
-		next.certificates = append(next.certificates, renew(m.certificates, member.Certificates, h)...)
+		next.tokens = append(next.tokens, renew(m.tokens, member.Tokens, h, member.Scope)...)
+		next.certificates = append(next.certificates, renew(m.certificates, member.Certificates, h, member.Scope)...)
+		if member.Scope == nil {
+			next.auditors = append(next.auditors, name)
+		}
 	}
 	return next
 }
 
-func renew(old []credential, hashes []format.Hash, member *host) (credentials []credential) {
+// renew keeps a credential's pass unless its scope has lost something, which a stream under way may be showing.
+func renew(old []credential, hashes []format.Hash, member *host, may *scope.Scope) (credentials []credential) {
 	for _, hash := range hashes {
-		if i := slices.IndexFunc(old, func(c credential) bool { return c.member == member && c.hash == hash }); i >= 0 {
-			credentials = append(credentials, old[i])
+		if i := slices.IndexFunc(old, func(c credential) bool { return c.member == member && c.hash == hash }); i >= 0 && may.Covers(old[i].scope) {
+			credentials = append(credentials, credential{hash, may, old[i].pass})
 		} else {
-			credentials = append(credentials, credential{hash, newPass(member)})
+			credentials = append(credentials, credential{hash, may, newPass(member)})
 		}
 	}
 	return credentials
@@ -128,24 +136,24 @@ func (s *Server) SetAudience(a Audience) {
 // ServesAnyone reports whether strangers are served.
 func (s *Server) ServesAnyone() bool { return s.members.Load().strangers == Served }
 
-// Members returns the names of those who are listed.
-func (s *Server) Members() []string { return slices.Collect(maps.Keys(s.members.Load().hosts)) }
+// Members returns the names of those who may have followers. A follower gets everything, so those are the auditors.
+func (s *Server) Members() []string { return s.members.Load().auditors }
 
-// owner returns the pass of the credential that was presented, or nil. It takes as long whichever matches.
-func owner(credentials []credential, presented []byte) (p *pass) {
+// owner returns the credential that was presented, or one without a pass. It takes as long whichever matches.
+func owner(credentials []credential, presented []byte) (found credential) {
 	hash := sha256.Sum256(presented)
 	for _, c := range credentials {
 		if subtle.ConstantTimeCompare(c.hash[:], hash[:]) == 1 {
-			p = c.pass
+			found = c
 		}
 	}
-	return p
+	return found
 }
 
-// identify returns the pass under which a request is served, or nil.
-func (m *members) identify(r *http.Request) *pass {
+// identify returns the credential under which a request is served, or one without a pass.
+func (m *members) identify(r *http.Request) credential {
 	if m.anyone != nil {
-		return m.anyone
+		return credential{pass: m.anyone}
 	}
 	if certificate := door.Certificate(r.Context()); certificate != nil {
 		return owner(m.certificates, certificate)
@@ -153,7 +161,7 @@ func (m *members) identify(r *http.Request) *pass {
 	if token := tokenOf(r); token != "" {
 		return owner(m.tokens, []byte(token))
 	}
-	return nil
+	return credential{}
 }
 
 // tokenOf returns a request's bearer token, or else its password, which a browser can send.
@@ -177,7 +185,7 @@ func (s *Server) askForCertificates(config *tls.Config) *tls.Config {
 	asking.WrapSession, asking.UnwrapSession = asking.EncryptTicket, asking.DecryptTicket
 	asking.ClientAuth = tls.RequestClientCert // probes and holders of tokens have none
 	asking.VerifyConnection = func(state tls.ConnectionState) error {
-		if chain := state.PeerCertificates; len(chain) > 1 || len(chain) == 1 && owner(s.members.Load().certificates, chain[0].Raw) == nil {
+		if chain := state.PeerCertificates; len(chain) > 1 || len(chain) == 1 && owner(s.members.Load().certificates, chain[0].Raw).pass == nil {
 			return errors.New("want a member's certificate, without a chain")
 		}
 		return nil
@@ -191,12 +199,16 @@ func (s *Server) askForCertificates(config *tls.Config) *tls.Config {
 	return config
 }
 
+// noScope is that of a stranger, whose few calls need no pass.
+var noScope = scope.New(nil, nil, nil)
+
 // checkMember refuses a stranger, and has a member's call count against that member.
 // It goes call by call, since a proxy sends those of many on one connection.
 func (s *Server) checkMember(c *call) error {
 	members := s.members.Load()
 	p := members.identify(c.request)
-	if p == nil {
+	if p.pass == nil {
+		c.scope = noScope
 		door.Bill(c.ctx, c.holder.Host, false)
 		refusal := members.strangers.refusal(c)
 		if tokenOf(c.request) != "" && len(members.tokens) > 0 {
@@ -206,6 +218,7 @@ func (s *Server) checkMember(c *call) error {
 		}
 		return refusal
 	}
+	c.scope = p.scope
 	c.leave = context.AfterFunc(p.valid, func() { c.cancel(errNotAMember) })
 	if member := p.member; member != nil {
 		door.Bill(c.ctx, member.name, true)

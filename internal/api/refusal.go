@@ -101,6 +101,7 @@ var advice = map[apiv1.ErrorCode]struct {
 	apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED:      {connect.CodeUnavailable, apiv1.Retry_RETRY_ELSEWHERE},
 	apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE: {connect.CodeUnavailable, apiv1.Retry_RETRY_ELSEWHERE},
 	apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER:            {connect.CodeUnauthenticated, apiv1.Retry_RETRY_ELSEWHERE},
+	apiv1.ErrorCode_ERROR_CODE_OUT_OF_SCOPE:            {connect.CodePermissionDenied, apiv1.Retry_RETRY_NEVER},
 	apiv1.ErrorCode_ERROR_CODE_INTERNAL:                {connect.CodeInternal, apiv1.Retry_RETRY_ELSEWHERE},
 }
 

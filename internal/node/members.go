@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/megablock/internal/api"
 	"tidewater.example/megablock/internal/api/openness"
+	"tidewater.example/megablock/internal/api/scope"
 	"tidewater.example/megablock/internal/base/wholefile"
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/relay"
@@ -55,12 +56,22 @@ type terms struct {
 	unlisted bool
 	// network is what a follower has heard of the validators. It is [openness.Open] on a validator.
 	network openness.Verdict
+	// predatesScopes means that the genesis is of a release without scopes, whose members all read everything.
+	predatesScopes bool
 }
+
+// firstFormatWithScopes is that of the first genesis whose members read nothing that they are not given.
+const firstFormatWithScopes = 4
 
 func (t terms) audience() api.Audience {
 	a := api.Audience{Members: map[string]api.Member{}, Strangers: api.Undecided}
-	for name, member := range t.config.Members {
-		a.Members[name] = api.Member(member)
+	shared := scope.Shared(t.config.Shared).OverBuiltIn()
+	for name, m := range t.config.Members {
+		member := api.Member{Tokens: m.Tokens, Certificates: m.Certificates}
+		if m.HasScope() || !m.Auditor && !t.predatesScopes {
+			member.Scope = scope.New(m.Accounts, m.Applications, shared)
+		}
+		a.Members[name] = member
 	}
 	switch {
 	case t.unlisted || len(a.Members) > 0:
@@ -97,6 +108,7 @@ func (d *doorman) amend(change func(*terms)) bool {
 // guard sets the API's audience before it runs, and adds the services that keep it current.
 func (n *node) guard(server *api.Server) {
 	d := &doorman{terms: terms{config: n.config.API, unlisted: n.inForce.Load().unlisted, network: openness.Open}, server: server}
+	d.terms.predatesScopes = n.genesis.Founding().Format < firstFormatWithScopes
 	if n.isValidator() {
 		openness.Answer(n.network, server.ServesAnyone)
 		n.relay.SpeakFor(server)

@@ -326,7 +326,7 @@ export class Client {
     const { signal } = this.#life;
     while (this.height < expiryOf(id) && (await idle(watchHeights * this.#chain.intervalMs, signal))) {
       const fate = isAwaited() ? await this.receipt(id, { signal }).catch(() => "unknown") : "unknown";
-      if (fate === "lapsed" || typeof fate !== "string") return;
+      if (fate === "lapsed" || fate === "withheld" || typeof fate !== "string") return;
     }
   }
 

@@ -76,7 +76,7 @@ func Spec() *ics23.ProofSpec {
 
 // Verify checks that key holds value in the state with the given root, or, if
 // value is empty, that key is absent from it. The proof is an encoded
-// ics23.CommitmentProof, and may be hostile.
+// ics23.CommitmentProof, perhaps from [Blind], and may be hostile.
 func Verify(root [32]byte, key, value, proof []byte) (err error) {
 	if len(proof) > MaxBytes {
 		return fmt.Errorf("%w: %d bytes", ErrInvalid, len(proof))
@@ -96,7 +96,7 @@ func Verify(root [32]byte, key, value, proof []byte) (err error) {
 	case len(value) > 0 && present != nil:
 		err = present.Verify(Spec(), root[:], key, value)
 	case len(value) == 0 && absent != nil:
-		err = absent.Verify(Spec(), root[:], key)
+		err = verifyAbsence(root[:], key, absent)
 	default:
 		err = errors.New("wrong kind of proof")
 	}

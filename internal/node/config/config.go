@@ -102,6 +102,9 @@ type API struct {
 	// served, in fake time. The gain itself was not measured. See journal/decisions/reads.md and
 	// journal/bugs/api/new-addresses-get-past-the-budget.md.
 	Members map[string]Member `toml:"members,omitempty" comment:"If any are listed, nobody else is served, except by /livez and /readyz."`
+	// Shared names each application's tables and queries that every member may read, whatever its scope.
+	// The built-in applications have defaults, which a list here replaces. Others share nothing unless listed.
+	Shared map[string][]string `toml:"shared,omitempty" comment:"By application: the tables and queries that every member may read."`
 	// ServeAnyone makes a follower the public door to validators that serve only members. It is off by default,
 	// since strangers could then read everything and submit. Set it where that is the plan. See
 	// journal/decisions/reloading.md.
@@ -116,7 +119,15 @@ type API struct {
 type Member struct {
 	Tokens       []format.Hash `toml:"token_hashes,omitempty"`
 	Certificates []format.Hash `toml:"certificate_hashes,omitempty"`
+
+	// Accounts and Applications are its scope: what it may read. An auditor reads everything, and may have followers.
+	Accounts     []format.Address `toml:"accounts,omitempty"`
+	Applications []string         `toml:"applications,omitempty"`
+	Auditor      bool             `toml:"auditor,omitempty"`
 }
+
+// HasScope reports whether the file gives it a list of accounts or of applications, even an empty one.
+func (m Member) HasScope() bool { return m.Accounts != nil || m.Applications != nil }
 
 func (a API) checkMembers() error {
 	var problems []error
@@ -130,6 +141,15 @@ func (a API) checkMembers() error {
 			refuse("a certificate needs api.tls_certificate and api.tls_key")
 		case a.TLSKey == "" && !isLoopback(a.Listen):
 			refuse("a token needs api.tls_certificate and api.tls_key, or an api.listen on loopback")
+		}
+		if m.Auditor && m.HasScope() {
+			refuse("an auditor reads everything: remove auditor, or else accounts and applications")
+		}
+		if slices.Contains(m.Accounts, format.Address{}) {
+			refuse("the zero address is nobody's account")
+		}
+		if i := slices.IndexFunc(m.Applications, func(name string) bool { return !format.ValidName(name) }); i >= 0 {
+			refuse(fmt.Sprintf("%.40q is no application's name", m.Applications[i]))
 		}
 		for _, hash := range slices.Concat(m.Tokens, m.Certificates) {
 			if other, taken := owners[hash]; taken {
@@ -317,7 +337,7 @@ func Parse(text []byte) (Config, error) {
 
 // checkOnce refuses keys that differ only in case, since the decoder takes them for one and keeps the last.
 func checkOnce(prefix string, table map[string]any) error {
-	ofNames := slices.Contains([]string{"applications.", "api.members.", "mesh.dial."}, strings.ToLower(prefix))
+	ofNames := slices.Contains([]string{"applications.", "api.members.", "api.shared.", "mesh.dial."}, strings.ToLower(prefix))
 	spelt := map[string]string{}
 	for _, key := range slices.Sorted(maps.Keys(table)) {
 		if other, taken := spelt[strings.ToLower(key)]; taken && !ofNames {

@@ -81,6 +81,10 @@ func TestMembersNeedCredentialsThatTheNetworkCannotRead(t *testing.T) {
 		"[api.members.a]\ncertificate_hashes" + hashes:                                      "a certificate needs",
 		"[api]\nlisten = ':1'\n[api.members.a]\ntoken_hashes" + hashes:                      "a token needs",
 		"[api.members.a]\ntoken_hashes" + hashes + "[api.members.b]\ntoken_hashes" + hashes: "already listed for a",
+		"[api.members.a]\nauditor = true\naccounts = []":                                    "an auditor reads everything",
+		"[api.members.a]\napplications = ['a b']":                                           "no application's name",
+		"[api.members.a]\naccounts = ['alice']":                                             "hexadecimal",
+		"[api.shared]\nbonds = ['bond']":                                                    "",
 		"[api.members.a]\ntoken_hashes = ['secret']":                                        "hexadecimal",
 	} {
 		_, err := Parse([]byte(text))

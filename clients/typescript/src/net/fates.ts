@@ -10,8 +10,8 @@ import { explain, type Node } from "./node.js";
 const mostIds = 256;
 const gatherMs = 5;
 
-/** `pending` and `unknown` are the word of over a third of the power, or of every endpoint. `undecided` is too few agreeing. */
-export type Fate = Receipt | "lapsed" | "pending" | "unknown" | "pruned" | "undecided";
+/** `pending`, `unknown` and `withheld` (it has run, outside the credential's scope) are the word of over a third of the power, or of every endpoint. `undecided` is too few agreeing. */
+export type Fate = Receipt | "lapsed" | "pending" | "unknown" | "pruned" | "withheld" | "undecided";
 
 interface Inquiry {
   id: string;
@@ -68,7 +68,7 @@ export class Fates {
       const agreeing = [...said.set(node, state).keys()].filter((other) => said.get(other) === state);
       // Once it has expired, the others may yet prove that it has lapsed.
       const enough = agreeing.length === router.nodes.length || (router.includesHonest(agreeing) && !lapsed.has(fates[i]));
-      if (enough && state !== State.PRUNED) resolve(state === State.PENDING ? "pending" : "unknown");
+      if (enough && state !== State.PRUNED) resolve(state === State.PENDING ? "pending" : state === State.WITHHELD ? "withheld" : "unknown");
     }
   }
 }

@@ -20,7 +20,7 @@ const mostHedgesSaved = 100;
 
 /** Refusals that no honest node would answer otherwise. Every other failure is worth another try. */
 const verdicts = new Set([ErrorCode.MALFORMED, ErrorCode.TOO_LARGE, ErrorCode.WRONG_NETWORK, ErrorCode.UNKNOWN_APPLICATION, ErrorCode.BAD_SIGNATURE,
-  ErrorCode.QUERY_REJECTED, ErrorCode.UNFUNDED, ErrorCode.UNAUTHORIZED]);
+  ErrorCode.QUERY_REJECTED, ErrorCode.UNFUNDED, ErrorCode.UNAUTHORIZED, ErrorCode.OUT_OF_SCOPE]);
 /** Refusals that end a request once every node has given them. */
 const lacks = new Set([ErrorCode.PRUNED, ErrorCode.NOT_A_MEMBER]);
 /** Refusals of a node that is not worth asking for a while. */

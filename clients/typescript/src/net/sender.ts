@@ -68,6 +68,7 @@ export class Sender {
     while (performance.now() < end && (await sleep(beatMs - (performance.now() % beatMs), signal))) {
       const fate = await this.fates.ask(id, node);
       if (typeof fate !== "string") return fate;
+      if (fate === "withheld") break; // Its receipt comes only to whoever sends its bytes again.
       if (this.chain.verifier.height >= expiryOf(id)) break; // Only all nodes together can tell whether it has lapsed.
     }
   }

@@ -1,4 +1,4 @@
-// ICS-23 proofs, for the one ProofSpec of docs/reference/encoding.md.
+// ICS-23 proofs, plain or blinded, as docs/reference/encoding.md defines them.
 import { proven } from "../errors.js";
 import { compare, equal, hash, tag } from "../format/bytes.js";
 import { Fields } from "./wire.js";
@@ -9,6 +9,7 @@ const maxDepth = 256;
 const maxBytes = 1 << 20;
 
 interface Existence {
+  /** The hashes of the key and of the value, which are all that a blinded proof has. */
   key: Uint8Array;
   value: Uint8Array;
   /** From the root down, whether the path goes left. */
@@ -18,9 +19,13 @@ interface Existence {
 function existence(message: Uint8Array, root: Uint8Array): Existence {
   const proof = new Fields(message);
   const [key, value, leaf, steps] = [proof.bytes(1), proof.bytes(2), new Fields(proof.bytes(3)), proof.repeated(4)];
-  proven([1, 2, 3].every((op) => leaf.uint(op) === sha256) && leaf.uint(4) === 0n && equal(leaf.bytes(5), tag(0)), "a proof has another kind of leaf");
+  const blinded = leaf.uint(2) === 0n;
+  proven(leaf.uint(1) === sha256 && [2, 3].every((op) => leaf.uint(op) === (blinded ? 0n : sha256)) && leaf.uint(4) === 0n && equal(leaf.bytes(5), tag(0)),
+    "a proof has another kind of leaf");
+  proven(!blinded || (key.length === 32 && value.length === 32), "a blinded leaf is not two hashes");
   proven(key.length > 0 && value.length > 0 && steps.length <= maxDepth, "a proof is empty or too deep");
-  let node = hash(tag(0), hash(key), hash(value));
+  const hashes = blinded ? { key, value } : { key: hash(key), value: hash(value) };
+  let node = hash(tag(0), hashes.key, hashes.value);
   const turns = steps.map((encoded) => {
     const step = new Fields(encoded);
     const [prefix, suffix] = [step.bytes(2), step.bytes(3)];
@@ -31,7 +36,7 @@ function existence(message: Uint8Array, root: Uint8Array): Existence {
     return left;
   });
   proven(equal(node, root), "a proof does not lead to the state root");
-  return { key, value, turns: turns.reverse() };
+  return { ...hashes, turns: turns.reverse() };
 }
 
 /** Verifies that a state holds a value under a key, or nothing if the value is empty. */
@@ -40,12 +45,12 @@ export function verifyRead(root: Uint8Array, key: Uint8Array, value: Uint8Array,
   const commitment = new Fields(proof);
   if (value.length > 0) {
     const found = existence(commitment.bytes(1), root);
-    return proven(equal(found.key, key) && equal(found.value, value), "the proof is of another key or value");
+    return proven(equal(found.key, hash(key)) && equal(found.value, hash(value)), "the proof is of another key or value");
   }
   const absence = new Fields(commitment.bytes(2));
   const [below, above] = [absence.bytes(2), absence.bytes(3)].map((side) => (side.length > 0 ? existence(side, root) : undefined));
   proven(below ?? above, "a proof of absence has no neighbour");
-  proven((!below || compare(hash(below.key), hash(key)) < 0) && (!above || compare(hash(key), hash(above.key)) < 0), "the key is not between the proof's neighbours");
+  proven((!below || compare(below.key, hash(key)) < 0) && (!above || compare(hash(key), above.key) < 0), "the key is not between the proof's neighbours");
 
   // Below their fork, or the root if there is only one, each path must keep to the side that faces the key.
   let fork = -1;

@@ -98,6 +98,8 @@ const (
 	Fate_STATE_FINAL   Fate_State = 3
 	// The node has pruned heights that may have settled it.
 	Fate_STATE_PRUNED Fate_State = 4
+	// It has run, and is not in the scope of the caller's credential.
+	Fate_STATE_WITHHELD Fate_State = 5
 )
 
 // Enum value maps for Fate_State.
@@ -108,6 +110,7 @@ var (
 		2: "STATE_PENDING",
 		3: "STATE_FINAL",
 		4: "STATE_PRUNED",
+		5: "STATE_WITHHELD",
 	}
 	Fate_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
@@ -115,6 +118,7 @@ var (
 		"STATE_PENDING":     2,
 		"STATE_FINAL":       3,
 		"STATE_PRUNED":      4,
+		"STATE_WITHHELD":    5,
 	}
 )
 
@@ -223,7 +227,9 @@ type Fate struct {
 	// Set when final.
 	Receipt *Receipt `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// The height as of which the state is true.
-	Height        uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	Height uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	// When final and asked for: the canonical transaction, if it is in some history.
+	Transaction   []byte `protobuf:"bytes,5,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +290,13 @@ func (x *Fate) GetHeight() uint64 {
 		return x.Height
 	}
 	return 0
+}
+
+func (x *Fate) GetTransaction() []byte {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
 }
 
 // A Receipt says how and where a transaction ended.
@@ -894,11 +907,12 @@ func (x *Settlement) GetOutputs() [][]byte {
 type GetReceiptsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 256.
-	Ids           []string `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
-	MinHeight     uint64   `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	Proof         *Proof   `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ids              []string `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	MinHeight        uint64   `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	Proof            *Proof   `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	WithTransactions bool     `protobuf:"varint,4,opt,name=with_transactions,json=withTransactions,proto3" json:"with_transactions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetReceiptsRequest) Reset() {
@@ -950,6 +964,13 @@ func (x *GetReceiptsRequest) GetProof() *Proof {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *GetReceiptsRequest) GetWithTransactions() bool {
+	if x != nil {
+		return x.WithTransactions
+	}
+	return false
 }
 
 type GetReceiptsResponse struct {
@@ -1530,7 +1551,8 @@ func (x *QueryResponse) GetFields() []*Field {
 }
 
 // A Read is a key's value, with an ICS-23 commitment proof of its presence, or
-// of its absence if the value is empty.
+// of its absence if the value is empty. A member without the whole application in
+// its scope gets the latter blinded, as docs/reference/encoding.md defines it.
 type Read struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2814,18 +2836,20 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x0eSTATUS_APPLIED\x10\x01\x12\x13\n" +
 	"\x0fSTATUS_REJECTED\x10\x02\x12\x12\n" +
 	"\x0eSTATUS_REFUSED\x10\x03\x12\x12\n" +
-	"\x0eSTATUS_EXPIRED\x10\x04\"\x80\x02\n" +
+	"\x0eSTATUS_EXPIRED\x10\x04\"\xb6\x02\n" +
 	"\x04Fate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.megablock.api.v1.Fate.StateR\x05state\x123\n" +
 	"\areceipt\x18\x03 \x01(\v2\x19.megablock.api.v1.ReceiptR\areceipt\x12\x16\n" +
-	"\x06height\x18\x04 \x01(\x04R\x06height\"g\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\x12 \n" +
+	"\vtransaction\x18\x05 \x01(\fR\vtransaction\"{\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_UNKNOWN\x10\x01\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x02\x12\x0f\n" +
 	"\vSTATE_FINAL\x10\x03\x12\x10\n" +
-	"\fSTATE_PRUNED\x10\x04\"\xfb\x01\n" +
+	"\fSTATE_PRUNED\x10\x04\x12\x12\n" +
+	"\x0eSTATE_WITHHELD\x10\x05\"\xfb\x01\n" +
 	"\aReceipt\x123\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x19.megablock.api.v1.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12 \n" +
@@ -2866,12 +2890,13 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x1a\n" +
 	"\breceipts\x18\x03 \x03(\fR\breceipts\x12\x18\n" +
-	"\aoutputs\x18\x04 \x03(\fR\aoutputs\"t\n" +
+	"\aoutputs\x18\x04 \x03(\fR\aoutputs\"\xa1\x01\n" +
 	"\x12GetReceiptsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x02 \x01(\x04R\tminHeight\x12-\n" +
-	"\x05proof\x18\x03 \x01(\v2\x17.megablock.api.v1.ProofR\x05proof\"\xc7\x01\n" +
+	"\x05proof\x18\x03 \x01(\v2\x17.megablock.api.v1.ProofR\x05proof\x12+\n" +
+	"\x11with_transactions\x18\x04 \x01(\bR\x10withTransactions\"\xc7\x01\n" +
 	"\x13GetReceiptsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12,\n" +
 	"\x05fates\x18\x02 \x03(\v2\x16.megablock.api.v1.FateR\x05fates\x12A\n" +

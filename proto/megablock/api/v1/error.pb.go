@@ -68,6 +68,8 @@ const (
 	ErrorCode_ERROR_CODE_UNAUTHORIZED ErrorCode = 19
 	// The transaction has a form that the network does not take yet.
 	ErrorCode_ERROR_CODE_NOT_ADOPTED ErrorCode = 20
+	// The call would show what is not in the scope of the member's credential.
+	ErrorCode_ERROR_CODE_OUT_OF_SCOPE ErrorCode = 21
 )
 
 // Enum value maps for ErrorCode.
@@ -94,6 +96,7 @@ var (
 		18: "ERROR_CODE_UNFUNDED",
 		19: "ERROR_CODE_UNAUTHORIZED",
 		20: "ERROR_CODE_NOT_ADOPTED",
+		21: "ERROR_CODE_OUT_OF_SCOPE",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":             0,
@@ -117,6 +120,7 @@ var (
 		"ERROR_CODE_UNFUNDED":                18,
 		"ERROR_CODE_UNAUTHORIZED":            19,
 		"ERROR_CODE_NOT_ADOPTED":             20,
+		"ERROR_CODE_OUT_OF_SCOPE":            21,
 	}
 )
 
@@ -321,7 +325,7 @@ const file_megablock_api_v1_error_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x16\n" +
 	"\x06height\x18\x05 \x01(\x04R\x06height\x12#\n" +
 	"\roldest_height\x18\x06 \x01(\x04R\foldestHeight\x12\x18\n" +
-	"\abacklog\x18\a \x01(\bR\abacklog*\xe5\x04\n" +
+	"\abacklog\x18\a \x01(\bR\abacklog*\x82\x05\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14ERROR_CODE_MALFORMED\x10\x01\x12\x18\n" +
@@ -344,7 +348,8 @@ const file_megablock_api_v1_error_proto_rawDesc = "" +
 	"\x17ERROR_CODE_NOT_A_MEMBER\x10\x11\x12\x17\n" +
 	"\x13ERROR_CODE_UNFUNDED\x10\x12\x12\x1b\n" +
 	"\x17ERROR_CODE_UNAUTHORIZED\x10\x13\x12\x1a\n" +
-	"\x16ERROR_CODE_NOT_ADOPTED\x10\x14*U\n" +
+	"\x16ERROR_CODE_NOT_ADOPTED\x10\x14\x12\x1b\n" +
+	"\x17ERROR_CODE_OUT_OF_SCOPE\x10\x15*U\n" +
 	"\x05Retry\x12\x15\n" +
 	"\x11RETRY_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRETRY_NEVER\x10\x01\x12\x13\n" +

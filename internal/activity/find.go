@@ -1,0 +1,48 @@
+package activity
+
+import (
+	"slices"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/rules/order"
+)
+
+// TransactionOf returns the transaction of a receipt, or nil for one that waited and never ran.
+// It reads only the history, so it works whatever the index lacks.
+func (x *Index) TransactionOf(r format.Receipt) (*format.Tx, error) {
+	if r.Ordered != r.Height {
+		left, err := order.ReadLeftover(x.history, r.Ordered, order.Slot{Part: r.Part})
+		if err != nil {
+			return nil, err
+		}
+		return withID(left.Txs, r.ID), nil
+	}
+	batches, err := x.history.Batches(r.Height)
+	if err != nil {
+		return nil, err
+	}
+	for _, batch := range batches {
+		if tx := withID(batch.Txs, r.ID); tx != nil {
+			return tx, nil
+		}
+	}
+	if r.Part != format.NodePart {
+		return nil, errDamaged
+	}
+	results, err := x.history.Results(r.Height, r.Part)
+	if err != nil {
+		return nil, err
+	}
+	late, err := x.lateBundles(r.Height, len(results[0].List))
+	if err != nil {
+		return nil, err
+	}
+	return late(r.Index)
+}
+
+func withID(txs []*format.Tx, id format.ID) *format.Tx {
+	if i := slices.IndexFunc(txs, func(tx *format.Tx) bool { return tx.ID == id }); i >= 0 {
+		return txs[i]
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package proof
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"testing"
+	"time"
+
+	ics23 "github.com/cosmos/ics23/go"
+
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/typescripttest"
+	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
+)
+
+// The state has one record, which is therefore the only neighbour of every other key.
+func TestBlindedProofsOfAbsence(t *testing.T) {
+	key, value, absent := []byte("a rival's key"), []byte("a rival's balance"), []byte("mine")
+	root := sha256.Sum256(slices.Concat([]byte{LeafDomain}, sum(key), sum(value)))
+	encode := func(neighbour *ics23.ExistenceProof, isLeft bool) []byte {
+		p := &ics23.NonExistenceProof{Right: neighbour}
+		if isLeft {
+			p = &ics23.NonExistenceProof{Left: neighbour}
+		}
+		return must.Get((&ics23.CommitmentProof{Proof: &ics23.CommitmentProof_Nonexist{Nonexist: p}}).Marshal())
+	}
+	plain := encode(&ics23.ExistenceProof{Key: key, Value: value, Leaf: Spec().LeafSpec}, bytes.Compare(sum(key), sum(absent)) < 0)
+	blinded := must.Get(Blind(plain))
+	if bytes.Contains(blinded, key) || bytes.Contains(blinded, value) {
+		t.Errorf("the neighbour shows in %q", blinded)
+	}
+	// The same leaf, cut so that its key sorts just below the true one.
+	recut := encode(&ics23.ExistenceProof{Key: sum(key)[:31], Value: slices.Concat(sum(key)[31:], sum(value)), Leaf: BlindSpec().LeafSpec}, true)
+
+	g := &genesis.Genesis{Network: "test", Time: time.UnixMilli(1), Window: 8, BlockInterval: genesis.Duration{Duration: genesis.MinBlockInterval}, Validators: certificatetest.Validators(1), Applications: []genesis.Application{{Name: "any"}}}
+	for _, c := range []struct {
+		name       string
+		key, proof []byte
+		holds      bool
+	}{
+		{"plain", absent, plain, true},
+		{"blinded", absent, blinded, true},
+		{"of a key that is there", key, blinded, false},
+		{"with a leaf that is cut elsewhere", key, recut, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			if err := Verify(root, c.key, nil, c.proof); (err == nil) != c.holds {
+				t.Errorf("got %v", err)
+			}
+			typescripttest.Believes(t, c.holds, g, typescripttest.Question{"absence", root[:], c.key, c.proof})
+		})
+	}
+}
