@@ -58,7 +58,7 @@ type Options struct {
 	// takes 6 bytes of memory a record. Zero means 384. It changes no result.
 	Memory uint32
 	// Reads is how far back older heights can be read and proved, from the disk, at
-	// the genesis's block interval. Zero means ten minutes. They take at most 8 MiB a second, or an eighth of the free disk if that is more.
+	// the network's block interval. Zero means ten minutes. They take at most 8 MiB a second, or an eighth of the free disk if that is more.
 	Reads time.Duration
 	// Archive keeps every height readable, on disk.
 	//
@@ -90,6 +90,7 @@ type Host struct {
 	store     *store.Store
 	limit     sizeLimit
 	room      uint64
+	reads     time.Duration           // how far back the log reaches, or zero if there is none
 	founders  func() map[Address]bool // or nil
 	schema    []byte                  // or nil
 	trials    trials
@@ -153,7 +154,7 @@ func Open(app App, options Options) (*Host, error) {
 	}
 	keep := store.Retention{Least: options.Keep, Most: options.Keep}
 	if options.Keep == 0 {
-		most := int(options.Genesis.ReadHeights())
+		most := int(genesis.ReadHeights(options.Genesis.BlockInterval.Duration))
 		keep = store.Retention{Least: min(leastKept, most), Most: most, For: time.Duration(most) * options.Genesis.BlockInterval.Duration}
 	}
 	var memory int64
@@ -162,7 +163,8 @@ func Open(app App, options Options) (*Host, error) {
 	}
 	var reach store.Reach
 	if reads := cmp.Or(options.Reads, defaultReads); !options.Archive && options.Dir != "" {
-		reach = store.Reach{Heights: int(reads / max(options.Genesis.BlockInterval.Duration, genesis.MinBlockInterval)), Bytes: int64(reads.Seconds() * maxLogRate)}
+		h.reads = reads
+		reach = store.Reach{Heights: h.readHeights(options.Genesis.BlockInterval.Duration), Bytes: int64(reads.Seconds() * maxLogRate)}
 	}
 	if reach.Heights >= keep.Most { // The log answers for the rest.
 		keep.Bytes = keptBytes
@@ -245,6 +247,13 @@ func (h *Host) Seal(_ context.Context, version protocol.Version) (format.Hash, e
 func (h *Host) Commit(ctx context.Context, version protocol.Version, height format.Height) (format.Height, error) {
 	defer h.store.Release(h.trials.expire()...)
 	return h.store.Commit(ctx, version, height)
+}
+
+// Pace is told the block interval, so that reads reach as far back in time when the council has changed that.
+func (h *Host) Pace(blockInterval time.Duration) { h.store.SetReach(h.readHeights(blockInterval)) }
+
+func (h *Host) readHeights(blockInterval time.Duration) int {
+	return int(h.reads / max(blockInterval, genesis.MinBlockInterval))
 }
 
 // Export returns one chunk of the state at a committed height.

@@ -231,5 +231,8 @@ func Vote(number uint64, motion ...format.Leg) []format.Leg {
 	return slices.Concat([]format.Leg{NodeLeg("vote", format.Uint(number))}, motion)
 }
 
+// interval returns the block interval of the newest charter that the client knows, which starts within seconds if it has not.
+func (c *Client) interval() time.Duration { return c.verifier.book.Newest().BlockInterval.Duration }
+
 // Charters returns every charter that [Client.Terms] has verified, oldest first. They must not be changed.
 func (c *Client) Charters() []*genesis.Charter { return c.verifier.Charters() }

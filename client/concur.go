@@ -34,7 +34,7 @@ func concur[T any](ctx context.Context, c *Client, o ReadOptions, read func(Read
 	for tries := 1; ; tries++ {
 		p := poll[T]{ReadOptions: o, router: c.router, owed: c.isOwedAThird(), refusals: objections{router: c.router}, sides: map[gist]*side[T]{}}
 		p.everyone, p.isArchive = tries > 1, c.isArchive
-		if ahead := lead(tries, c.verifier.book.Newest().BlockInterval.Duration); ahead > 0 {
+		if ahead := lead(tries, c.interval()); ahead > 0 {
 			p.MinHeight = max(o.MinHeight, c.Height()+ahead)
 		}
 		agreed, agreement, err := p.run(ctx, c, read)

@@ -137,7 +137,7 @@ func (g *guard) attempt(f *flight) {
 	}
 	var endpoint int
 	if f.tries == 0 {
-		endpoint = g.router.first(f.kind(), f.Route.Entry, g.hedger.isSlow(f.footprint, g.genesis.BlockInterval.Duration, g.now), g.now)
+		endpoint = g.router.first(f.kind(), f.Route.Entry, g.hedger.isSlow(f.footprint, g.interval(), g.now), g.now)
 	} else {
 		endpoint = g.router.next(f.kind(), g.now, f.unheard, f.fresh, func(e int) bool { return e != f.endpoint }, anyone)
 	}
@@ -289,7 +289,7 @@ func (g *guard) prospect(f *flight) prospect {
 	p := prospect{
 		age: g.now.Sub(f.sent), trip: m.trip(), tries: f.tries, lost: m.lostAt.After(f.sent), failing: m.record.failingAt.After(f.sent),
 		admitted: f.admitted, dropped: !slices.Contains(f.watching, f.session),
-		heights: g.Height() - f.sentAt, blockInterval: g.genesis.BlockInterval.Duration,
+		heights: g.Height() - f.sentAt, blockInterval: g.interval(),
 	}
 	p.flowing = p.age >= defaultAfter && g.hedger.isFlowing(g.now)
 	// Other refusals are about one node, and the next may have room at once.
@@ -477,7 +477,7 @@ func (g *guard) learn(f *flight, endpoint int, receipt *Receipt) {
 	if receipt.Ordered > f.launchedAt && f.twin == nil {
 		g.hedger.settle(f.footprint, f.launched, g.now)
 		if f.session != nil && len(f.watching) == 1 { // or else an earlier attempt may have done it
-			g.backoff.settle(f.footprint, g.now.Sub(f.sent), g.genesis.BlockInterval.Duration, g.now)
+			g.backoff.settle(f.footprint, g.now.Sub(f.sent), g.interval(), g.now)
 		}
 	}
 	switch {

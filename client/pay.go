@@ -122,7 +122,7 @@ func (c *Client) AwaitPayment(ctx context.Context, account format.Address, key s
 		if err != nil || fate.State != PaymentOpen || !fate.Waits {
 			return fate, err
 		}
-		if !wait.Sleep(ctx, watchHeights*c.genesis.BlockInterval.Duration) {
+		if !wait.Sleep(ctx, watchHeights*c.interval()) {
 			return nil, fmt.Errorf("the payment is ordered, and waits for its application: %w", context.Cause(ctx))
 		}
 	}

@@ -49,7 +49,7 @@ func (c *Client) Revoke(ctx context.Context, p *Proposal, revocation Transaction
 		case err != nil:
 			return nil, err
 		case fate.Waits: // A bundle that waits may yet give its key back.
-			if !wait.Sleep(ctx, watchHeights*c.genesis.BlockInterval.Duration) {
+			if !wait.Sleep(ctx, watchHeights*c.interval()) {
 				return nil, fmt.Errorf("the payment is ordered, and waits for its application: %w", context.Cause(ctx))
 			}
 			continue

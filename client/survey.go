@@ -176,7 +176,7 @@ func (c *Client) sendProbes() {
 // Every read must be at least that new, so no endpoint can keep the client in the past for
 // longer than it takes to come to an honest one.
 func (c *Client) keepFresh() {
-	period := c.genesis.BlockInterval.Duration * time.Duration(min(freshHeights, max(c.genesis.Window/8, 1)))
+	period := c.interval() * time.Duration(min(freshHeights, max(c.genesis.Window/8, 1)))
 	var order []int
 	for i := 0; wait.Sleep(c.life, period); i++ {
 		links := c.links()

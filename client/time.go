@@ -28,7 +28,7 @@ func (c *Client) HeightAt(ctx context.Context, moment time.Time, o ReadOptions) 
 		}
 		return certificate.Manifest, nil
 	}
-	return searchTime(moment.UnixMilli(), c.genesis.BlockInterval.Duration, func(height format.Height) (*format.Manifest, error) {
+	return searchTime(moment.UnixMilli(), c.interval(), func(height format.Height) (*format.Manifest, error) {
 		// Any height after the moment will do for the newest, which no node can tell while the chain stands still.
 		if seen := max(c.minHeight, c.Height()); height == 0 && seen > 0 {
 			if m, err := at(seen); err == nil && m.Time > moment.UnixMilli() {

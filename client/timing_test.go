@@ -12,7 +12,7 @@ import (
 // unconnected returns a client of four endpoints that runs nothing.
 func unconnected() *Client {
 	g := &genesis.Genesis{BlockInterval: genesis.Duration{Duration: genesis.DefaultBlockInterval}}
-	return &Client{genesis: g, router: newRig(4).router, hedger: new(hedger), verifier: new(Verifier), retry: Retry{Tries: 10}}
+	return &Client{genesis: g, router: newRig(4).router, hedger: new(hedger), verifier: &Verifier{book: genesis.NewBook(g)}, retry: Retry{Tries: 10}}
 }
 
 func TestAFollowerLeavesOnlyASourceThatKeepsItFromKnownHeights(t *testing.T) {

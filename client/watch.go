@@ -99,7 +99,7 @@ func (c *Client) newWatch(ctx context.Context, accounts []format.Address, from f
 // next establishes one height, or several that are empty.
 func (w *watch) next(ctx context.Context) (*Activity, error) {
 	var heardAt, certifiedAt time.Time
-	interval := w.genesis.BlockInterval.Duration
+	interval := w.interval()
 	w.failures, w.refusers, w.objections = 0, testimony{}, objections{router: w.router}
 	due := time.NewTimer(interval + w.route.Retry.or(w.retry).timeout())
 	defer due.Stop()

@@ -49,9 +49,10 @@ type Range struct {
 	Length uint64 `json:"length,string"`
 }
 
-// Refilled returns the row with the quota that it has at a later height. A quota holds a window's worth at most.
-func (r Row) Refilled(height, window Height) Row {
-	r.Quota = min(r.Quota+r.Rate*uint64(min(height-r.AsOf, window)), r.Rate*uint64(window))
+// Refilled returns the row with the quota that it has at a later height, by which it has gained its rate so many times.
+// A quota holds a window's worth at most.
+func (r Row) Refilled(height Height, refills uint64, window Height) Row {
+	r.Quota = min(r.Quota+r.Rate*min(refills, uint64(window)), r.Rate*uint64(window))
 	r.AsOf = height
 	return r
 }

@@ -29,6 +29,9 @@ func Changes(old, next *Charter) (lines []string) {
 	if old.Adopted() && next.Format != old.Format {
 		say("the charter's format goes from %d to %d, which cannot be undone, and which earlier releases cannot follow", old.Format, next.Format)
 	}
+	if next.BlockInterval != old.BlockInterval {
+		say("the block interval goes from %v to %v, and a transaction's window lasts as many heights as before", old.BlockInterval, next.BlockInterval)
+	}
 	for slot, v := range next.Roster {
 		was, operator := Validator{}, next.Operators[slot].Key
 		if slot < len(old.Roster) {

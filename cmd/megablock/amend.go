@@ -39,6 +39,7 @@ Without --motion the signer acts by itself: as a council that is an account, or 
   application NAME max_growth | free_growth | leg_price | public_rate | byte_share NUMBER
   set byte_price | growth_price | node_price | row_price | max_rows NUMBER
   set council @ACCOUNT | quarantine on | quarantine off
+  set block_interval MILLISECONDS                once format 4 is in force: 50 or more, and quotas allow as much a second as before
   set earlier_heights 0xROOT                     after 'set format 4': 'megablock amend earlier-heights' prints this call
   accept                                         under charter format 3, the account that 'set council' has named sends this to take over
   grant @ACCOUNT RATE CREDIT MAX_RANGES          opens a row if need be, sets its rate and ranges (16 or more), and adds credit`

@@ -263,7 +263,11 @@ func (s *session) reading(options client.ReadOptions) client.ReadOptions {
 // checkReachable fails if a chain at height cannot reach the wanted one before ctx ends.
 func (s *session) checkReachable(ctx context.Context, height uint64) error {
 	deadline, _ := ctx.Deadline()
-	due := uint64(max(time.Until(deadline), 0)/s.genesis.BlockInterval.Duration) + 1
+	interval := s.genesis.BlockInterval.Duration
+	for _, charter := range s.Charters() {
+		interval = min(interval, charter.BlockInterval.Duration)
+	}
+	due := uint64(max(time.Until(deadline), 0)/interval) + 1
 	if wanted := s.wanted.Load(); wanted > height && wanted-height > due {
 		return fmt.Errorf("there is no height %d yet: the nodes say that the newest is %d", wanted, height)
 	}

@@ -101,7 +101,7 @@ func (s *Server) resolve(id format.ID, sought func() heights.Set) error {
 
 // sweep ends the watches that no announcement will, until ctx ends.
 func (s *Server) sweep(ctx context.Context) {
-	ticker := time.NewTicker(min(sweepInterval, 4*s.genesis.BlockInterval.Duration))
+	ticker := time.NewTicker(min(sweepInterval, 4*s.history.Book().Interval()))
 	defer ticker.Stop()
 	for round := 1; ; round++ {
 		select {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/proof"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/execute"
@@ -157,7 +158,7 @@ func (s *Server) landedAt(height format.Height) bool {
 // a moment ago, and if that is gone then the application is restarting or ahead: nothing was pruned.
 func (s *Server) query(ctx context.Context, part format.Part, question protocol.QueryRequest, exact bool) (answer protocol.QueryResponse, err error) {
 	cost := queryCost + time.Duration(len(question.Keys))*keyCost
-	if question.Height+max(s.genesis.PromisedHeights(), s.genesis.ReadHeights()/3) < s.height() { // Under load the kit has no more in memory.
+	if question.Height+max(s.genesis.PromisedHeights(), genesis.ReadHeights(s.history.Book().Interval())/3) < s.height() { // Under load the kit has no more in memory.
 		question.Keys = question.Keys[:min(len(question.Keys), maxPastKeys)]
 		cost = time.Duration(max(len(question.Keys), 1)) * pastQueryCost
 	}

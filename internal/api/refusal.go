@@ -113,7 +113,7 @@ func (s *Server) describe(r refusal) *apiv1.Error {
 		Height: uint64(s.height()), OldestHeight: uint64(r.oldest), Backlog: r.backlog,
 	}
 	if e.Retry != apiv1.Retry_RETRY_NEVER && r.code != apiv1.ErrorCode_ERROR_CODE_PRUNED {
-		e.RetryAfterMs = uint32(cmp.Or(r.retryAfter, s.genesis.BlockInterval.Duration) / time.Millisecond)
+		e.RetryAfterMs = uint32(cmp.Or(r.retryAfter, s.history.Book().Interval()) / time.Millisecond)
 	}
 	return e
 }

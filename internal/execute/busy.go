@@ -30,7 +30,7 @@ func (h *openHeight) busyWork() (work time.Duration) {
 	if h.below == nil {
 		return 0
 	}
-	left, allowance := h.below.settlement.Left(), busyAllowance(h.height, h.x.genesis.BlockInterval.Duration)
+	left, allowance := h.below.settlement.Left(), busyAllowance(h.height, h.x.interval())
 	for _, a := range h.apps {
 		if int(a.Part) >= len(left.Queues) || len(left.Queues[a.Part]) == 0 || left.Waiting.Touching(a.Part) == 0 {
 			continue
@@ -51,5 +51,5 @@ func (p *proposal) awaitsBusy(a *replica.Replica, tasks []*replica.Task) bool {
 		return false
 	}
 	remaining, known := a.Remaining(p.bases[a.Part], tasks)
-	return known && remaining <= min(busyAllowance(p.open.height, p.x.genesis.BlockInterval.Duration), p.round.Budget.Patience)
+	return known && remaining <= min(busyAllowance(p.open.height, p.x.interval()), p.round.Budget.Patience)
 }

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 )
 
 // A copy that crashes before its first save is back at height 0, although nobody has deleted anything.
@@ -78,7 +79,7 @@ func TestNoSnapshotHidesADifferenceThatAReplayHasMet(t *testing.T) {
 		c.decide(0)
 		c.submit([]format.Leg{leg("a", "take", 0, 0)})
 		m := c.decide(0)
-		for range c.genesis.ReadHeights() + 10 {
+		for range genesis.ReadHeights(c.genesis.BlockInterval.Duration) + 10 {
 			c.decide(0)
 		}
 
@@ -105,7 +106,7 @@ func TestARestartForgetsNoDifferenceThatAReplayHasMet(t *testing.T) {
 		c.decide(0)
 		c.submit([]format.Leg{leg("a", "take", 0, 0)})
 		m := c.decide(0)
-		for range c.genesis.ReadHeights() + 10 {
+		for range genesis.ReadHeights(c.genesis.BlockInterval.Duration) + 10 {
 			c.decide(0)
 		}
 
@@ -144,7 +145,7 @@ func TestTheDissentOfAReplayEndsIfItsHeightsAgreeWhenTheyRunAgain(t *testing.T) 
 		c := newCluster(t, vaultGenesis(4))
 		c.decide(0)
 		c.submit([]format.Leg{leg("a", "take", 0, 0)})
-		for range c.genesis.ReadHeights() + 10 {
+		for range genesis.ReadHeights(c.genesis.BlockInterval.Duration) + 10 {
 			c.decide(0)
 		}
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
 )
@@ -41,7 +42,7 @@ func skipADissent(t *testing.T, foundByReplay bool) {
 			c.decide(0)
 		}
 		if foundByReplay {
-			for range c.genesis.ReadHeights() {
+			for range genesis.ReadHeights(c.genesis.BlockInterval.Duration) {
 				c.decide(0)
 			}
 			time.Sleep(10 * time.Minute)

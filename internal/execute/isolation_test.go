@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
@@ -178,7 +179,7 @@ func TestHeightsThatReadsReachAreNeverSkipped(t *testing.T) {
 		g := vaultGenesis(1)
 		g.BlockInterval.Duration = 250 * time.Millisecond
 		c := newCluster(t, g)
-		for range g.ReadHeights() {
+		for range genesis.ReadHeights(g.BlockInterval.Duration) {
 			c.submit(touching("a"))
 			c.decide(0)
 		}

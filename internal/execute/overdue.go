@@ -54,7 +54,7 @@ type overdue struct {
 }
 
 func (x *Executor) overdueAt(height format.Height, chainTime int64, now time.Time, leeways time.Duration) overdue {
-	return overdue{height, chainTime, now.Add(-leeways * (leastLeeway + 2*x.genesis.BlockInterval.Duration)).UnixMilli(), x.history.Book().At(height)}
+	return overdue{height, chainTime, now.Add(-leeways * (leastLeeway + 2*x.interval())).UnixMilli(), x.history.Book().At(height)}
 }
 
 // overdueFor returns what this node leaves out as the proposer of a round.

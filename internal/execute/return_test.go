@@ -47,7 +47,7 @@ func TestAReturningNodeHashesOnlyTheHeightsThatArePromised(t *testing.T) {
 		g := vaultGenesis(4)
 		g.BlockInterval.Duration = genesis.DefaultBlockInterval
 		c := newCluster(t, g)
-		n, missed := c.nodes[3], g.ReadHeights()-1
+		n, missed := c.nodes[3], genesis.ReadHeights(g.BlockInterval.Duration)-1
 		n.stop()
 		for range missed {
 			c.submit(touching("a"))
@@ -74,7 +74,7 @@ func TestAReturningProposerPassesFirstRoundsWhileACopyReplays(t *testing.T) {
 		c := newCluster(t, vaultGenesis(4))
 		n := c.nodes[3]
 		n.stop()
-		for range 2 * c.genesis.MaxLag() {
+		for range 2 * genesis.NewBook(c.genesis).MaxLag() {
 			c.submit(touching("a"))
 			c.commit(c.propose(0))
 		}
@@ -127,13 +127,13 @@ func TestACopyThatHangsDoesNotCostAReturningProposerEveryTurn(t *testing.T) {
 		c := newCluster(t, vaultGenesis(4))
 		n := c.nodes[3]
 		n.stop()
-		for range 2 * c.genesis.MaxLag() {
+		for range 2 * genesis.NewBook(c.genesis).MaxLag() {
 			c.submit(touching("a"))
 			c.commit(c.propose(0))
 		}
 		n.process("a").stall(time.Hour)
 		n.start()
-		for range c.genesis.MaxLag() + c.genesis.Window {
+		for range genesis.NewBook(c.genesis).MaxLag() + c.genesis.Window {
 			c.commit(c.propose(0))
 		}
 		synctest.Wait()
@@ -174,7 +174,7 @@ func TestAReturningNodeSendsNoReportsOfTheHeightsThatItMissed(t *testing.T) {
 		n.start()
 		time.Sleep(time.Second)
 		c.audit(n)
-		if got := reports.Load(); got > 2*int64(c.genesis.MaxLag()) {
+		if got := reports.Load(); got > 2*int64(genesis.NewBook(c.genesis).MaxLag()) {
 			t.Errorf("%d reports", got)
 		}
 	})
@@ -188,7 +188,7 @@ func TestAReturningProposerDoesNotPassForACopyThatTakesNoBundles(t *testing.T) {
 		c := newCluster(t, g)
 		n := c.nodes[3]
 		n.stop()
-		for range 2 * g.MaxLag() {
+		for range 2 * genesis.NewBook(g).MaxLag() {
 			c.submit(touching("a"))
 			c.commit(c.propose(0))
 		}

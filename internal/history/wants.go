@@ -191,7 +191,7 @@ func (s *Store) room(held extent) (format.Height, error) {
 			return 0, err
 		}
 		spare := age.Milliseconds() - s.age(held, base, at.time)
-		room = min(room, float64(spare)/float64(max(s.genesis.BlockInterval.Milliseconds(), 1)))
+		room = min(room, float64(spare)/float64(max(s.Book().At(base).BlockInterval.Milliseconds(), 1)))
 	}
 	if bound := s.retention.Bytes; bound > 0 {
 		own, err := s.volumeAbove(held, base)

@@ -107,7 +107,7 @@ func (l *Lanes) send(ctx context.Context) error {
 		}
 		s.mu.Lock()
 		now, weight := time.Now(), l.waiting()
-		wait := s.due(weight, s.stretch(l.limits.period, l.book.Genesis().BlockInterval.Duration), now).Sub(now)
+		wait := s.due(weight, s.stretch(l.limits.period, l.book.Interval()), now).Sub(now)
 		if woken = l.sealable; wait <= 0 {
 			l.depart(false)
 		} else if weight > 0 {

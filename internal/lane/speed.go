@@ -103,10 +103,15 @@ func (l *Lanes) followLoad(now time.Time) {
 	}
 	if capacity := l.peak.note(l.pool.sizes.usual(), l.pool.pace, now); capacity != l.capacity {
 		l.capacity = capacity
-		l.pool.limits = newLimits(len(l.genesis.Validators), l.genesis.BlockInterval.Duration, capacity)
-		l.intake.limits = l.pool.limits
-		l.applySpeed()
+		l.resize()
 	}
+}
+
+// resize derives the limits anew from the capacity and the block interval. The caller holds l.mu.
+func (l *Lanes) resize() {
+	l.pool.limits = newLimits(len(l.genesis.Validators), l.book.Interval(), l.capacity)
+	l.intake.limits = l.pool.limits
+	l.applySpeed()
 }
 
 // measure samples the speed, if the node can tell its use of the processor.

@@ -78,7 +78,7 @@ func (n *node) addHandover(executor *execute.Executor) {
 	})
 	n.addAccounts()
 	n.add("links", links.Follower{
-		Store: n.links, Height: executor.Height, Patience: time.Second + 2*n.genesis.BlockInterval.Duration, Lag: n.genesis.MaxLag(),
+		Store: n.links, Height: executor.Height, Patience: time.Second + 2*n.genesis.BlockInterval.Duration,
 		Sources: n.linkSources, Learn: n.consensus.Learn,
 	}.Run)
 	promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{

@@ -117,7 +117,7 @@ func (s *sources) ban(slot mesh.Peer) {
 
 // lags reports whether a height is more than maxLag behind the newest that is known. The mutex is held.
 func (s *sources) lags(height format.Height) bool {
-	allowed := max(format.Height(maxLag/s.config.Book.Genesis().BlockInterval.Duration), spread)
+	allowed := max(format.Height(maxLag/s.config.Book.Interval()), spread)
 	return height+allowed < max(s.tip, s.heights.Newest())
 }
 

@@ -142,7 +142,7 @@ func (l *life) serveLinks() {
 func (l *life) followLinks() {
 	l.serveLinks()
 	l.launch("links", links.Follower{
-		Store: l.links, Height: l.executor.Height, Patience: time.Second + 2*l.genesis.BlockInterval.Duration, Lag: l.genesis.MaxLag(),
+		Store: l.links, Height: l.executor.Height, Patience: time.Second + 2*l.genesis.BlockInterval.Duration,
 		Sources: l.linkSources, Learn: l.engine.Learn,
 	}.Run)
 }

@@ -59,8 +59,15 @@ const (
 	roomShare              = 8
 )
 
+// SetReach replaces the heights of [Options.Reach].
+func (s *Store) SetReach(heights int) {
+	reach := *s.saver.disk.reach.Load()
+	reach.Heights = heights
+	s.saver.disk.reach.Store(&reach)
+}
+
 func (d *disk) currentReach() Reach {
-	reach := d.reach
+	reach := *d.reach.Load()
 	if usage, err := d.pages.fs.GetDiskUsage(d.scratch); err == nil {
 		room := int64(usage.AvailBytes) - max(int64(usage.TotalBytes/spareShare), cmp.Or(reach.spare, spareBytes))
 		for _, s := range d.log.segments {

@@ -12,7 +12,7 @@ import (
 
 // logFloor returns the height below which the log is not read, although a segment may still have it.
 func (s *Store) logFloor() format.Height {
-	return s.height() - min(s.height(), max(format.Height(s.options.Reach.Heights), s.window))
+	return s.height() - min(s.height(), max(format.Height(s.saver.disk.reach.Load().Heights), s.window))
 }
 
 // trailAt returns the log from a height on, which the caller must release, or nil.

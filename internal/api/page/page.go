@@ -190,7 +190,7 @@ type validator struct {
 }
 
 func (p *page) network(*http.Request) (network, error) {
-	n := network{IntervalMs: p.Genesis.BlockInterval.Milliseconds()}
+	n := network{IntervalMs: p.History.Book().Interval().Milliseconds()}
 	for _, app := range p.History.Book().Network().Applications {
 		n.Applications, n.Assets = append(n.Applications, app.Name), append(n.Assets, app.Issues...)
 		if app.SinglesOnly && !p.takesCalls(app.Name) {

@@ -3,6 +3,7 @@ package protocol
 import (
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
@@ -120,6 +121,9 @@ func (s server) seal(ctx context.Context, r *pb.SealRequest) (*pb.SealResponse, 
 }
 
 func (s server) commit(ctx context.Context, r *pb.CommitRequest) (*pb.CommitResponse, error) {
+	if paced, ok := s.app.(Paced); ok && r.BlockIntervalMs != 0 {
+		paced.Pace(time.Duration(r.BlockIntervalMs) * time.Millisecond)
+	}
 	durable, err := s.app.Commit(ctx, Version(r.Version), format.Height(r.Height))
 	return &pb.CommitResponse{DurableHeight: uint64(durable)}, err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -20,6 +21,13 @@ func (t *Terms) at(height format.Height) genesis.Tenant {
 		return genesis.Tenant{}
 	}
 	return t.Book.At(height).Tenant(t.Part)
+}
+
+func (t *Terms) intervalAt(height format.Height) time.Duration {
+	if t == nil {
+		return 0
+	}
+	return t.Book.At(height).BlockInterval.Duration
 }
 
 // complete adds what only the charters can tell of a program.

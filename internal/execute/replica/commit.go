@@ -98,7 +98,7 @@ func (d *driver) endCommit() error {
 // noteCommit takes in a call that has returned.
 func (d *driver) noteCommit(call *commitCall) error {
 	height, before := call.height, d.committed
-	d.commits.note(d.genesis, call.took, height-before, d.node.Height()-height)
+	d.commits.note(d.history.Book(), call.took, height-before, d.node.Height()-height)
 	if call.err != nil {
 		return fmt.Errorf("commit: %w", call.err)
 	}
@@ -140,12 +140,12 @@ type commitPace struct {
 //
 // The skipping begins only once the copy can answer for none of the heights that reads are promised to reach.
 // A checkpoint's commit may outlast a height, and counts only if it leaves the replay little to gain.
-func (p *commitPace) note(g *genesis.Genesis, took time.Duration, saved, lag format.Height) {
+func (p *commitPace) note(book *genesis.Book, took time.Duration, saved, lag format.Height) {
 	if !p.slow {
 		took /= time.Duration(max(saved/2, 1))
 	}
-	interval := g.BlockInterval.Duration
-	most := time.Duration(g.MaxLag()) * interval
+	interval := book.Interval()
+	most := time.Duration(book.MaxLag()) * interval
 	p.overdue = min(max(p.overdue+min(took-interval, interval), 0), most)
-	p.slow = p.slow && p.overdue > 0 || p.overdue == most && lag > g.PromisedHeights()
+	p.slow = p.slow && p.overdue > 0 || p.overdue == most && lag > book.Genesis().PromisedHeights()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/history/catchup/catchuptest"
 	"tidewater.example/megablock/internal/history/historytest"
 )
@@ -29,7 +30,7 @@ func TestABatchThatWasWithheldIsAwaitedOnlyForAWhile(t *testing.T) {
 			h := chain.Next(chain.Traffic(2))
 			tip.newest = 1 + c.age
 			_, log := catchuptest.OpenInMemory(t, g)
-			f := &fetcher{genesis: g, engine: tip, log: log, peers: peersOn(t, crowdMember{}), held: func(format.Hash) *format.Batch { return nil }}
+			f := &fetcher{genesis: g, book: genesis.NewBook(g), engine: tip, log: log, peers: peersOn(t, crowdMember{}), held: func(format.Hash) *format.Batch { return nil }}
 			defer time.AfterFunc(c.held, f.peers.strain.begin(0)).Stop()
 			time.Sleep(slowRequest)
 			began := time.Now()

@@ -174,9 +174,8 @@ type Follower struct {
 	Store *Store
 	// Height returns the last height that the node has executed.
 	Height func() format.Height
-	// Patience is how long that may stand still. Lag is how far it may trail what is known to be decided.
+	// Patience is how long that may stand still. It may trail what is known to be decided by [genesis.Book.MaxLag].
 	Patience time.Duration
-	Lag      format.Height
 	// Sources returns whom to ask. They take turns.
 	Sources func() []Source
 	// Learn takes a verified certificate.
@@ -192,7 +191,7 @@ func (f Follower) Run(ctx context.Context) error {
 		if height := f.Height(); height != last {
 			last, since = height, time.Now()
 		}
-		if time.Since(since) < f.Patience && f.Store.book.Reached() <= last+f.Lag && len(f.Store.Damaged()) == 0 {
+		if time.Since(since) < f.Patience && f.Store.book.Reached() <= last+f.Store.book.MaxLag() && len(f.Store.Damaged()) == 0 {
 			continue
 		}
 		if sources := f.Sources(); len(sources) > 0 {

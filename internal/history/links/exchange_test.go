@@ -84,7 +84,7 @@ func follows(s *Store, height func() format.Height, sources ...Source) bool {
 	defer running.Wait()
 	defer cancel()
 	running.Go(func() {
-		must.Do(Follower{Store: s, Height: height, Patience: time.Second, Lag: 100, Sources: func() []Source { return sources }}.Run(ctx))
+		must.Do(Follower{Store: s, Height: height, Patience: time.Second, Sources: func() []Source { return sources }}.Run(ctx))
 	})
 	for s.lacks(0) {
 		if !wait.Sleep(ctx, glance) {

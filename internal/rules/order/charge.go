@@ -10,8 +10,8 @@ import (
 // A till takes the prices of one height's transactions.
 type till struct {
 	charter *genesis.Charter
-	// heights is how many heights' worth a public quota holds.
-	heights uint64
+	// heights is how many refills a public quota holds, and refills how many this height brings.
+	heights, refills uint64
 	// By application, how much of its public quota the last height left used up, and how much this one has taken. The door's till takes nothing.
 	before, taken []uint64
 }
@@ -22,14 +22,21 @@ func (s *State) openTill() *till {
 	if !c.HasPrices() {
 		return nil
 	}
-	return &till{c, uint64(s.genesis.Window), s.progress.PublicSpent, make([]uint64, len(c.Applications))}
+	till := s.doorTill()
+	till.taken = make([]uint64, len(c.Applications))
+	return &till
+}
+
+func (s *State) doorTill() till {
+	c := s.Charter()
+	return till{charter: c, heights: uint64(s.genesis.Window), refills: s.genesis.Refills(c, s.height, s.height+1), before: s.progress.PublicSpent}
 }
 
 // spent returns how much of an application's public quota is used up.
 func (t *till) spent(part format.Part) (spent uint64) {
 	if int(part) < len(t.before) {
 		rate := t.charter.Applications[part].PublicRate
-		spent = min(t.before[part]-min(t.before[part], rate), rate*t.heights)
+		spent = min(t.before[part]-min(t.before[part], rate*t.refills), rate*t.heights)
 	}
 	if t.taken != nil {
 		spent += t.taken[part]
@@ -143,7 +150,7 @@ const doorReserve = 8
 
 // affords is [sitting.charge] for the door. It reserves nothing, since no signature has been checked.
 func (s *State) affords(tx *format.Tx, parts []format.Part) format.Outcome {
-	till := till{charter: s.Charter(), heights: uint64(s.genesis.Window), before: s.progress.PublicSpent}
+	till := s.doorTill()
 	price, lacking := till.charter.Price(tx), ""
 	switch {
 	case price == 0:
@@ -184,5 +191,5 @@ func (s *State) publicAffords(price uint64) bool {
 // nextRow returns an account's row as the next height finds it, or an empty one.
 func (s *State) nextRow(account format.Address) format.Row {
 	row, _ := s.affairs.table.find(account)
-	return row.Refilled(s.height+1, s.genesis.Window)
+	return s.affairs.refilled(s.genesis, row, s.height+1)
 }

@@ -3,6 +3,7 @@ package order
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -169,6 +170,8 @@ func (t *sitting) set(_ format.Address, args format.Values) fault {
 		*t.ambiguous = *t.ambiguous || t.charter(t.height).Format < c.Format
 	case name == "earlier_heights":
 		f = t.nameEarlierHeights(c, value)
+	case name == "block_interval" && t.charter(t.height).Format >= genesis.Format4:
+		f = t.setInterval(c, value)
 	case name == "quarantine" && (value == format.Text("on") || value == format.Text("off")):
 		c.Quarantine = value.Data == "on"
 	case name == "row_price" && value.Kind == number:
@@ -185,6 +188,16 @@ func (t *sitting) set(_ format.Address, args format.Values) fault {
 		f = reject(format.CodeUnsupported, "council is an address, quarantine on or off, row_price a number, another price at most %d, and max_rows at most %d", genesis.MaxPrice, mostRows)
 	}
 	return f
+}
+
+// setInterval takes milliseconds. Under earlier formats the name is unsupported, as it was when their heights were decided.
+func (t *sitting) setInterval(c *genesis.Charter, value format.Value) fault {
+	least, most := t.genesis.IntervalBounds()
+	if value.Kind != number || value.Uint < uint64(least.Milliseconds()) || value.Uint > uint64(most.Milliseconds()) {
+		return reject(format.CodeBadCall, "block_interval is %d to %d milliseconds on this network", least.Milliseconds(), most.Milliseconds())
+	}
+	c.BlockInterval.Duration = time.Duration(value.Uint) * time.Millisecond
+	return nil
 }
 
 // install adds an application. It holds nothing at first, and issues only assets that begin with its name.

@@ -19,7 +19,12 @@ func (t *sitting) row(account format.Address) (format.Row, bool) {
 		return row, true
 	}
 	row, ok := t.table.find(account)
-	return row.Refilled(t.height, t.genesis.Window), ok
+	return t.refilled(t.genesis, row, t.height), ok
+}
+
+// refilled returns a row with the quota that it has at a height which is not in the past.
+func (a *affairs) refilled(g *genesis.Genesis, row format.Row, height format.Height) format.Row {
+	return row.Refilled(height, g.Refills(a.charter(height), row.AsOf, height), g.Window)
 }
 
 func (t *sitting) put(row format.Row) { t.pending = append(slices.Clip(t.pending), row) }
@@ -129,7 +134,7 @@ func (t *sitting) grant(_ format.Address, args format.Values) fault {
 	}
 	t.granted += more
 	row.Rate, row.MaxRanges = rate, int(ranges)
-	return t.credit(row.Refilled(t.height, t.genesis.Window), args[2].Uint)
+	return t.credit(t.refilled(t.genesis, row, t.height), args[2].Uint)
 }
 
 func (t *sitting) credit(row format.Row, amount uint64) fault {

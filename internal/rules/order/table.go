@@ -138,5 +138,5 @@ func (s *State) Row(account format.Address) *format.Row {
 	if !ok {
 		return nil
 	}
-	return new(row.Refilled(s.height, s.genesis.Window))
+	return new(s.affairs.refilled(s.genesis, row, s.height))
 }

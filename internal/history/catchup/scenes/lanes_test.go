@@ -124,8 +124,8 @@ func TestADistantValidatorDoesNotKeepWaitingForBatchesThatNeverCome(t *testing.T
 
 // A node that asked at once would trail by one round trip, which is within the lag that it may have.
 func TestADistantValidatorThatLacksALaneStaysCurrent(t *testing.T) {
-	if g, worst := trailWithoutALane(t, 1500*time.Millisecond); worst > g.MaxLag() {
-		t.Errorf("it is up to %d heights behind, and answers only within %d", worst, g.MaxLag())
+	if g, worst := trailWithoutALane(t, 1500*time.Millisecond); worst > genesis.NewBook(g).MaxLag() {
+		t.Errorf("it is up to %d heights behind, and answers only within %d", worst, genesis.NewBook(g).MaxLag())
 	}
 }
 

@@ -1373,9 +1373,12 @@ type CommitRequest struct {
 	// It may be the committed version again.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Heights rise. During a replay they may skip, and a skipped height cannot be queried.
-	Height        uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// The block interval at that height in milliseconds, or zero. The council may have changed the
+	// genesis's. It is for an application that keeps past heights for a time, and must change no result.
+	BlockIntervalMs uint64 `protobuf:"varint,3,opt,name=block_interval_ms,json=blockIntervalMs,proto3" json:"block_interval_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -1418,6 +1421,13 @@ func (x *CommitRequest) GetVersion() uint64 {
 func (x *CommitRequest) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
+	}
+	return 0
+}
+
+func (x *CommitRequest) GetBlockIntervalMs() uint64 {
+	if x != nil {
+		return x.BlockIntervalMs
 	}
 	return 0
 }
@@ -2222,10 +2232,11 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\vSealRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\"\n" +
 	"\fSealResponse\x12\x12\n" +
-	"\x04root\x18\x01 \x01(\fR\x04root\"A\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\"m\n" +
 	"\rCommitRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\"7\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12*\n" +
+	"\x11block_interval_ms\x18\x03 \x01(\x04R\x0fblockIntervalMs\"7\n" +
 	"\x0eCommitResponse\x12%\n" +
 	"\x0edurable_height\x18\x01 \x01(\x04R\rdurableHeight\"\xa0\x01\n" +
 	"\fQueryRequest\x12\x16\n" +
