@@ -7,7 +7,9 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
 )
 
 // fences repeats the rule for those of a block without the product's code, given the precommits in it.
@@ -29,6 +31,15 @@ func (a *auditor) fences(height format.Height, commit *types.Commit) certificate
 		}
 	}
 	return fences
+}
+
+// checkRequest sees that a lost record waits for a fence one height beyond all that its key could have signed. The fence
+// mostly comes later still, which would hide a wrong bound from the lemma about restored records.
+func (l *life) checkRequest(message []byte) {
+	request, reach := must.Get(wire.ParseFenceRequest(message)), l.ghost.unchecked
+	if request.Mark == 0 && request.Above <= reach.Height && l.honest() && l.ctx.Err() == nil {
+		l.complain("lemma: %v could have signed a %v, and asks for a fence above height %d", l.node, reach, request.Above)
+	}
 }
 
 func (a *auditor) checkFences(height format.Height, b *block) {
