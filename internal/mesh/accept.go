@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tidewater.example/megablock/internal/base/fair"
+	"tidewater.example/megablock/internal/base/rawsock"
 )
 
 const (
@@ -90,7 +91,7 @@ func (m *Mesh) accept(ctx context.Context, listener net.Listener) {
 // authenticate turns a socket into a connection, or closes it.
 func (m *Mesh) authenticate(ctx context.Context, socket net.Conn, awaitTurn func() error) (*conn, error) {
 	began := m.now.Load()
-	stream := tls.Server(socket, m.identity.acceptConfig(awaitTurn, func(port string) { m.callers.note(socket.RemoteAddr(), port) }))
+	stream := tls.Server(rawsock.Wrap(socket), m.identity.acceptConfig(awaitTurn, func(port string) { m.callers.note(socket.RemoteAddr(), port) }))
 	if err := stream.HandshakeContext(ctx); err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}

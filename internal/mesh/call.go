@@ -167,10 +167,10 @@ func (l *link) failCalls() {
 	clear(l.calls)
 }
 
-// readReply takes replies only on the connection that carries the calls. A peer could
+// readReply takes replies only on the connections that carry the calls. A peer could
 // otherwise leave one unfinished on each of its own as well.
 func (c *conn) readReply(h header) error {
-	if !c.isRoute() {
+	if !c.carriesCalls() {
 		return h.skipBody(c.stream)
 	}
 	waiting := c.link.removeCall(h.call)

@@ -37,7 +37,7 @@ func (script) SetWriteDeadline(time.Time) error { return nil }
 func (script) Close() error                     { return nil }
 
 func FuzzFrames(f *testing.F) {
-	for kind := range kindCancel + 2 {
+	for kind := range kindName + 2 {
 		f.Add(append(frame{kind: kind, topic: 1, call: 1, body: []byte("body")}.appendHeader(nil, 0), "body"...))
 	}
 	m, p := pair(f)

@@ -16,6 +16,7 @@ const (
 	kindReply
 	kindFailure // a reply that is the text of an error
 	kindCancel  // the caller has stopped waiting
+	kindName    // the number of its call names the sender's process: see share.go
 )
 
 // headerBytes is the size of a header: kind, topic and silence in a byte each,

@@ -67,9 +67,11 @@ type Config struct {
 // A node dials each validator once for each class, and sends its messages and
 // requests on the connections that it dialled. Replies return the way that the
 // request came. Followers cannot be dialled, so everything for a follower
-// travels on the follower's own connections.
+// travels on the follower's own connections. Among [ManyValidators], two of them share
+// one connection for their votes: see share.go.
 type Mesh struct {
 	self       Peer
+	runName    uint32 // see share.go
 	validators int
 	peers      []*peer    // the validators; nil for this node
 	listing    sync.Mutex // held while the directory is replaced
@@ -101,6 +103,7 @@ func New(config Config) (*Mesh, error) {
 	}
 	m := &Mesh{
 		self:       Peer(len(config.Validators)),
+		runName:    newRunName(),
 		validators: len(config.Validators),
 		log:        config.Logger,
 		metrics:    newMetrics(config.Metrics),

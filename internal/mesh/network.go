@@ -70,7 +70,7 @@ type Network interface {
 
 	// Send queues a message and never blocks. It drops the message if the
 	// peer's queue is full or its link is down. Messages of one class to one
-	// peer arrive in order.
+	// peer arrive in order, except around a change of connection.
 	Send(to Peer, topic Topic, message []byte)
 
 	// Broadcast is Send to every other validator.
