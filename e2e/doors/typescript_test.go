@@ -81,6 +81,7 @@ func TestTypeScriptSealsAndQueuesOnlyAsAsked(t *testing.T) {
 	TakeSlot(t)
 	needTypeScript(t)
 	node(t, "", "sending.test.js")
+	node(t, "", "routing.test.js")
 }
 
 func TestTypeScriptKeepsTheTurnOfAReferenceThatMayStillSettle(t *testing.T) {

@@ -38,6 +38,8 @@ export class Node {
   readonly #waiting: Connection;
   roundTripMs = Infinity;
   avoidedUntil = 0;
+  /** When it was last found to have lost a transaction, and for how long that had it avoided. */
+  lost = { at: -Infinity, forMs: 0 };
   /** Until when nobody waits for its word on a certificate of past validators, since it has failed to give one. */
   silentUntil = 0;
   /** How many bytes of links it has sent. */

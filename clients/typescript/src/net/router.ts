@@ -7,6 +7,8 @@ import { type Access, type Endpoint, explain, Node } from "./node.js";
 import { after } from "./timers.js";
 
 export const avoidMs = 10_000;
+/** A node that loses transactions by fits would win its share back between them. So each time it is avoided for longer, up to this. */
+const longestAvoidMs = 90_000;
 /** Nodes within this of the quickest eighth are as good as those. */
 const nearMs = 25;
 /** First attempts keep to one node for this long, so that they share a message, and it checks a shared signature once. */
@@ -40,6 +42,8 @@ export interface Request<T> extends Limits {
   timeoutMs: number;
   /** How long an attempt may take before another begins beside it. */
   hedgeMs: number;
+  /** Whether later requests have passed this one by, so that its first node has probably lost it. */
+  isOvertaken?(): boolean;
   attempt(node: Node, signal: AbortSignal): Promise<T>;
 }
 
@@ -107,21 +111,19 @@ export class Router {
 
   /** Has a node avoided if its failure calls for that. */
   blame(node: Node, failure: unknown): void {
-    if (failure instanceof Refused ? faults.has(failure.detail.code) : !(failure instanceof NotYet)) node.avoidedUntil = performance.now() + avoidMs;
+    if (failure instanceof Refused ? faults.has(failure.detail.code) : !(failure instanceof NotYet)) avoid(node, avoidMs);
   }
 
   #first(): Node {
     const now = performance.now();
     if (!this.#favourite || this.#favourite.until < now || this.#favourite.node.avoidedUntil > now) {
-      const sorted = preferred(this.nodes).sort((a, b) => a.roundTripMs - b.roundTripMs || 0);
-      const reach = sorted[sorted.length >> 3].roundTripMs + nearMs;
-      this.#favourite = { node: anyOf(sorted.filter((node) => node.roundTripMs <= reach)), until: now + stickMs };
+      this.#favourite = { node: anyOf(nearest(preferred(this.nodes))), until: now + stickMs };
     }
     return this.#favourite.node;
   }
 
   /** Makes attempts, one node after another and side by side if they are slow, until one succeeds. */
-  race<T>({ attempt, hedgeMs, timeoutMs, signal }: Request<T>): Promise<T> {
+  race<T>({ attempt, hedgeMs, isOvertaken, timeoutMs, signal }: Request<T>): Promise<T> {
     return new Promise((resolve, reject) => {
       const over = new AbortController();
       const busy = new Set<Node>();
@@ -145,14 +147,17 @@ export class Router {
         cancelNext = after(ms, then);
       };
       const awaitHedge = () => next(Math.min(hedgeMs * 2 ** hedged, Math.max(hedgeMs, longestHedgeMs)), () => {
-        if (hedged++ === 0 && this.#hedges < 1) return awaitHedge();
+        const isFirst = hedged++ === 0;
+        // A loss is no guess, and so needs no saved hedge.
+        if (isFirst && failed === 0 && isOvertaken?.()) busy.forEach(noteLoss);
+        else if (isFirst && this.#hedges < 1) return awaitHedge();
         this.#hedges = Math.max(0, this.#hedges - 1);
-        another();
+        another(isFirst ? nearest : undefined); // All that are near may be faulty.
       });
-      const another = () => {
+      const another = (narrow = (nodes: Node[]) => nodes) => {
         const idle = this.nodes.filter((node) => !busy.has(node));
         const untried = idle.filter((node) => !failures.has(node));
-        if (idle.length > 0) launch(anyOf(preferred(untried.length > 0 ? untried : idle)));
+        if (idle.length > 0) launch(anyOf(narrow(preferred(untried.length > 0 ? untried : idle))));
         else awaitHedge();
       };
       const launch = (node: Node) => {
@@ -161,7 +166,7 @@ export class Router {
         attempt(node, over.signal).then((value) => {
           for (const slower of busy) {
             if (slower === node) break;
-            slower.avoidedUntil = performance.now() + avoidMs;
+            avoid(slower, avoidMs);
           }
           end(() => resolve(value));
         }, (error: unknown) => {
@@ -223,6 +228,24 @@ function preferred(nodes: Node[]): Node[] {
   const now = performance.now();
   const good = nodes.filter((node) => node.avoidedUntil <= now);
   return good.length > 0 ? good : nodes;
+}
+
+function nearest(nodes: Node[]): Node[] {
+  const sorted = [...nodes].sort((a, b) => a.roundTripMs - b.roundTripMs || 0);
+  const reach = sorted[sorted.length >> 3].roundTripMs + nearMs;
+  return sorted.filter((node) => node.roundTripMs <= reach);
+}
+
+function avoid(node: Node, ms: number): void {
+  node.avoidedUntil = Math.max(node.avoidedUntil, performance.now() + ms);
+}
+
+/** Has a node avoided for three times as long as the last time, unless that is long ago. All that it has lost at once counts once. */
+function noteLoss(node: Node): void {
+  const [now, { at, forMs }] = [performance.now(), node.lost];
+  if (now < at + forMs) return;
+  node.lost = { at: now, forMs: now < at + forMs + longestAvoidMs ? Math.min(3 * forMs, longestAvoidMs) : avoidMs };
+  avoid(node, node.lost.forMs);
 }
 
 /** How long to wait after a failure. What a node asks for is only its word, so it counts for little at first. */

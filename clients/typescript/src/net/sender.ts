@@ -6,6 +6,7 @@ import type { Receipt } from "../verify/verifier.js";
 import type { Chain } from "./chain.js";
 import type { Fates } from "./fates.js";
 import { explain, type Node } from "./node.js";
+import { Pace } from "./pace.js";
 import { NotYet } from "./router.js";
 import { SubmitStream } from "./stream.js";
 import { sleep } from "./timers.js";
@@ -20,13 +21,18 @@ export class Sender {
   readonly #streams = new Map<Node, SubmitStream>();
   /** How many calls wait for a receipt at each node. */
   readonly #waiting = new Map<Node, number>();
+  readonly #pace = new Pace();
 
   constructor(private readonly chain: Chain, private readonly fates: Fates) {}
 
   async send(transaction: SignedTransaction, timeoutMs: number, signal?: AbortSignal): Promise<Receipt> {
     const { id, bytes } = transaction;
     let unrefused = 0; // attempts through which the transaction may have entered
+    let attempts = 0;
+    const { height } = this.chain.verifier;
+    const { hedgeMs, isOvertaken, settled } = this.#pace.expect(transaction.body.legs.map((leg) => leg.application), Math.max(1000, 4 * this.chain.intervalMs));
     const attempt = async (node: Node, signal: AbortSignal) => {
+      const isFirst = attempts++ === 0;
       unrefused++;
       const receipt = await this.#through(node, transaction, signal).catch((error: unknown) => {
         const failure = explain(error);
@@ -36,12 +42,12 @@ export class Sender {
         // An earlier sending may itself have spent the credit, or replaced the keys.
         throw unrefused > 0 && (failure.code === "UNFUNDED" || failure.code === "UNAUTHORIZED") ? new NotYet(failure.message) : failure;
       });
+      if (isFirst && receipt && receipt.ordered > height) settled(); // Bytes that had been sent before settle early, and overtake nobody.
       const fate = receipt ?? (await this.fates.ask(id));
       if (typeof fate === "string" && fate !== "lapsed") throw new NotYet(`its fate is ${fate}`);
       return fate;
     };
-    const hedgeMs = Math.max(1000, 4 * this.chain.intervalMs);
-    const fate = await this.chain.router.race({ attempt, hedgeMs, timeoutMs, signal }).catch((error: unknown) => {
+    const fate = await this.chain.router.race({ attempt, hedgeMs, isOvertaken, timeoutMs, signal }).catch((error: unknown) => {
       throw new Unsettled(id, bytes, error); // No refusal is signed, and whoever has seen the bytes can still have them ordered.
     });
     if (fate === "lapsed") throw new Lapsed(id);
