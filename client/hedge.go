@@ -22,7 +22,7 @@ type prospect struct {
 	backlog           bool          // it said that the network has no room for the application
 	retryAfter        time.Duration // and for how long
 	lost              bool          // a survey has since found that its lane does not deliver
-	failing           bool          // the endpoint has since fallen silent
+	failing           bool          // the endpoint has since fallen silent, or been late with many others
 	overtakenFor      time.Duration // zero if it is not overtaken
 	heights           format.Height // verified since it was sent
 	blockInterval     time.Duration
@@ -37,7 +37,7 @@ const (
 	// These call for a hedge, if there is one to spare.
 	dropped
 	late     // by its endpoint's fault
-	stranded // on an endpoint that has fallen silent
+	stranded // on an endpoint that is failing
 	slow     // but so may the whole network be
 	// turnedAway calls for the next attempt, if the [backoff] allows it.
 	turnedAway

@@ -24,7 +24,7 @@ const (
 type record struct {
 	late float64
 	bad  bool
-	// failingAt is when it was last late while it answered no probe. The others that it had by then are not worth waiting for.
+	// failingAt is when it was last late while it answered no probe, or had a bad record. The others that it had by then are not worth waiting for.
 	failingAt time.Time
 }
 
@@ -41,7 +41,8 @@ func (r *router) wasLate(endpoint int, now time.Time) {
 	defer r.mu.Unlock()
 	m := &r.members[endpoint]
 	m.record.late, r.troubledAt = min(m.record.late+1, mostLate), now
-	if m.silent(now) { // One that is merely overloaded answers its probes, and copies would only add to the load.
+	// Copies would only add to an overload. But a node then answers its probes, and is no worse than the others.
+	if m.silent(now) || m.record.bad {
 		m.record.failingAt = now
 	}
 }

@@ -63,3 +63,16 @@ func TestInCalmNoRequestGoesFarAndFewProbesDo(t *testing.T) {
 		m.run(time.Second)
 	})
 }
+
+// This is the phase of workloads/onset.json. What the first fit catches is about a hundredth of it.
+func TestTheFirstFitOfAWithholderCostsLittle(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 100)
+		m.run(8 * time.Second)
+		m.set(withholding, aThird)
+		phase := m.run(20 * time.Second)
+		m.run(4 * time.Second)
+		m.expect("withheld", phase, 800*time.Millisecond, 1.02)
+	})
+}
