@@ -57,10 +57,13 @@ type speedometer struct {
 }
 
 // note counts the batches that a height has ordered.
-func (m *speedometer) note(batches []*format.Batch) {
+func (m *speedometer) note(batches []*format.Batch) { m.ordered += doorWeightOf(batches) }
+
+func doorWeightOf(batches []*format.Batch) (weight int) {
 	for _, b := range batches {
-		m.ordered += max(len(b.Bytes)/2, len(b.Txs)*txWeight)
+		weight += max(len(b.Bytes)/2, len(b.Txs)*txWeight)
 	}
+	return weight
 }
 
 // sample takes the processor time that the node and its applications have used in all. That falls when an application restarts.
