@@ -29,4 +29,19 @@ It is judged against the best third of them, or a stall of the client's own mach
 - **The 2.5 attempts a read** are most likely lookups of transactions that are not final yet. Only a third of the power can confirm that, which among 100 takes 34 calls. On four validators a third of the lookups were such,
   and an eighth of the reads are lookups, which gives 2.4. It is what `Lookup` promises, so it stays.
 
-The TypeScript client has no scouts, probes or gathering, and already avoids a node for 10 s once another has beaten it. It was left as it is.
+## The first fit
+
+What the first fit catches is about a hundredth of `withhold`'s 20 s, so it sets the p99. Each of those transactions waited to be overtaken by itself. Now a node with a bad record has all that it holds hedged as soon as it is late with one more.
+A record is bad only beside its neighbours', so an overload does not bring that about. In `TestTheFirstFitOfAWithholderCostsLittle` the p99 fell from 930 ms to 760, for 0.001 more attempts a request.
+
+## The TypeScript client
+
+It hedged after a fixed second, to any node, and avoided the loser for 10 s. These figures are from its own model in fake time, `test/routing.test.ts`, with 24 nodes in four regions and a calm p99 of 345 ms.
+
+| ms | A third loses by fits for two minutes: p99 | Longest | One lone transaction is lost |
+|---|---|---|---|
+| Before | 1,375 | 7,365 | 1,375 |
+| The hedge follows the usual time of a receipt | 865 | 3,715 | 875 |
+| And it goes to a near node; a node that is overtaken is avoided at once, and for longer each time | **345** | 1,635 | 800 |
+
+A stall of 1 s now costs 3% more attempts over 15 s, where it cost none. It still has no surveys, scouts or probes: a browser sends too little for those to pay.

@@ -28,11 +28,25 @@ So a perfect mesh would save about 0.025 cores, and it was left alone. Only fewe
 
 Clients send a third of the probes in calm ([the client's last percent](client-records.md)). That is about 20 calls a second fewer for a node, or under 0.01 cores.
 
+## Votes in the mesh, at twenty heights a second
+
+One process was a validator among 100, and another played its 99 peers, on two cores each. All sent a message every 25 ms, at moments of their own, which is the worst case for wake-ups. The machine had a load of over 100,
+so the counts are sound and the cores are rough. Each cell is one run, with messages of 200 bytes, and then of 2,500.
+
+| The validator's | Cores | Context switches a second | Packets sent a second |
+|---|---|---|---|
+| Before | 0.252, 0.256 | 8,010, 7,590 | 7,540, 7,100 |
+| With direct system calls alone (package `rawsock`) | 0.193, 0.222 | 4,180, 4,380 | 7,440, 6,810 |
+| With [one connection for both directions](packets.md#one-connection-for-both-directions) alone | 0.208, 0.231 | 7,890, 8,220 | 4,030, 4,090 |
+| With both | **0.183, 0.199** | 4,420, 4,200 | 4,020, 4,060 |
+
+So the verdict above was wrong for short heights: bare TCP in Go is no floor, since it wakes the runtime's monitor thread as well. The floor of the packets is 3,960. Of what remains, a quarter is Go's scheduler and a fifth the kernel's sending, which on loopback includes the peer's receiving.
+The applications' sockets were left alone. The monitor also preempts goroutines, and an application may have no timer that would wake it for that.
+
 ## What is worth trying, largest first
 
 1. **Fewer calls for each height.** Each application is woken for its segment, its legs and its commit. The commit could ride on the next segment's call unless a read waits for it. Shorter heights multiply all of this row.
 2. **Check votes in groups,** with the vector verifier, and only until there is a quorum.
 3. **Write the batch log once for each sync,** from a buffer.
-4. **One connection for both directions,** which would save about 60% of the bare acknowledgements.
-5. **Compute the coming proposers once.** `findListeners` asks the engine about each validator in turn, 20 to 40 times a second. Among 16 validators at 600 transactions a second it was 3% of a validator.
+4. **Compute the coming proposers once.** `findListeners` asks the engine about each validator in turn, 20 to 40 times a second. Among 16 validators at 600 transactions a second it was 3% of a validator.
    Half of those questions were about the 16 spare slots, which are now skipped.

@@ -67,3 +67,29 @@ That is one run each, and other changes lie between them.
 - **Running several heights under one root** would save a trailing copy about a twentieth of its work, by the share of sealing in its profile. It would also make those heights unreadable, so it was not built.
 - **Putting off the index of histories** would save 2% for a while, and cost more later, when its heights must be read from disk again.
 - **More calls in flight to a far peer** did not mend a simulated follower that stayed behind. Its peer's serving rate was the limit.
+
+## A voter that cannot keep up
+
+`TestAStarvedVoterThatIsNeededKeepsUp` offers 30,000 transactions a second for 5 s, while the quorum needs a voter that checks 12,500 signatures a second. Its limit is a p99 of 2 s, counted from each request's first attempt.
+That voter must check 148,500 signatures before 99% have a receipt, which takes 11.9 s, and the last request leaves at 5 s. **So no order of work and no refusal can bring the p99 under 6.9 s.** It was 6.7 to 7.1 s, so the system was at its floor.
+Only a precommit without the checks could meet the limit, and with a third away that lets fewer than a quorum commit a forgery. The test stays as it is, and stays marked.
+
+What can be mended is the wait of what is admitted. The other validators had idle cores, and sized their queues by those.
+
+| Option | Verdict |
+|---|---|
+| Validators tell each other their speeds, and go by the quorum's | On paper. Time that a host steals does not show in a speed, and neither do a thin link or the serial path. |
+| Bound the queue by the rate that settles, always | On paper. Where a fault makes every wait longer than that bound, the rate falls at each turn. |
+| **Bound it once three turnovers in a row have grown** | Chosen. A fault adds its delay at once, and too much work adds more at each turn. |
+
+In `TestWhatIsAdmittedSettlesSoonWhileANeededVoterIsStarved`, 320 are offered a second and the voter runs 225. Each row adds to the one before, but the last replaces the second.
+
+| Step | Longest wait, ms | Settled a second |
+|---|---|---|
+| The chain's rate as the door's speed, once the last turn has taken 500 ms; lifted by a short turn | 1,550 | 215 |
+| Four fifths of that rate | 2,025 | 213 |
+| Not lifted by a short turn, which the refusals themselves had brought about | 1,550 | 207 |
+| A queue of 1.2 s, once what *waits* will take 500 ms | **1,275** | 213 |
+
+The limit is 1,500. A lower speed also shortens the door's queue as retries raise the load, which could keep a sound network refusing, so the bound is one of its own.
+It ends after 20 s, since a wrong one could otherwise keep the waits long for good. Under a lasting overrun the waits therefore rise once in 20 s, until three turns have grown again.

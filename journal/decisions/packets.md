@@ -40,3 +40,10 @@ Reports now wait up to 200 ms, a batch may have 10 KiB, and the period of small 
 In the rig's `paused` with `-steal 1.2` writes fell from 1,560 to 1,300 a second. The p99 went from 1,551 to 3,669 ms with seed 3, where two rounds were lost at the onset, and from 1,801 to 1,388 with seed 4.
 
 In a calm the rig has six heights a second, so fewer votes to share. Its count before is the sum of its messages, less the reports and holdings that rode.
+
+## One connection for both directions
+
+Two validators now send their votes on the connection that the one with the lower number has dialled. [That saved 46% of the packets](fixed-cost.md#votes-in-the-mesh-at-twenty-heights-a-second), on loopback, whose packets can be large.
+Linux acknowledges more than one full packet at once, so with packets of 1,500 bytes a vote that carries a batch will gain less. That was not measured.
+
+A key that runs twice was the difficulty: messages must reach the process at the validator's address, and not whichever has dialled last. So both connections are still made, and each process names itself on them. A connection is shared only if the names match.
