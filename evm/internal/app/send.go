@@ -35,8 +35,8 @@ func recoverAhead(encoded []byte) {
 	}
 	call, _ := format.ParseCall(encoded)
 	for _, raw := range sentIn(call.Args) {
-		if tx, err := machine.Decode(raw); err == nil {
-			_, _ = machine.Sender(tx, raw)
+		if tx, err := machine.Read(raw); err == nil {
+			_, _ = tx.Message()
 		}
 	}
 }
@@ -54,12 +54,14 @@ func send(leg *appkit.Leg) error {
 	if c, _ := leg.Context(); len(c.Legs) > 1 {
 		return appkit.Reject(appkit.CodeMalformed, "send cannot be part of a bundle, since anyone could take its transactions out: use eth_signed")
 	}
-	e := envelope{leg: leg, coinbase: actorOf(leg), gas: evm.Allowance(len(leg.Call()))}
+	e := envelope{leg: leg, journal: state.NewJournal(state.Of(leg)), coinbase: actorOf(leg), gas: evm.Allowance(len(leg.Call()))}
 	if e.gas > evm.MaxBundleGas && !leg.IsSingle() {
 		return appkit.Reject(codeGas, "in a dry run, or with times, send may buy only %d gas", evm.MaxBundleGas)
 	}
 	e.head, e.room = open(leg)
 	e.room -= skipBytes * len(raws)
+	e.machine = e.head.Start(e.journal, e.coinbase)
+	defer e.machine.Close()
 	var first machine.Skip
 	earlier := e.head.Receipts
 	for i, raw := range raws {
@@ -92,6 +94,8 @@ func rejectionOf(skip machine.Skip) error {
 type envelope struct {
 	leg      *appkit.Leg
 	head     machine.Head
+	machine  machine.Machine
+	journal  *state.Journal
 	coinbase common.Address
 	gas      uint64
 	room     int
@@ -103,27 +107,24 @@ func lacking(size int) machine.Skip { return machine.Skip{Why: evm.CodePadding, 
 
 // run runs one transaction and emits its receipt, or returns why it has not.
 func (e *envelope) run(raw []byte) machine.Skip {
-	tx, err := machine.Decode(raw)
-	if err != nil || tx.ChainId().Uint64() != e.head.Chain {
+	tx, err := machine.Read(raw)
+	if err != nil || tx.Chain != e.head.Chain {
 		return machine.Skip{Why: machine.Invalid}
 	}
 	available := e.gas
-	if available < max(tx.Gas(), machine.RecoveryGas) {
-		return lacking(evm.BytesFor(tx.Gas()))
+	if available < max(tx.Gas, machine.RecoveryGas) {
+		return lacking(evm.BytesFor(tx.Gas))
 	}
 	e.spend(machine.RecoveryGas)
-	from, err := machine.Sender(tx, raw)
-	if err != nil {
-		return machine.Skip{Why: machine.Invalid}
-	}
-	m, err := machine.MessageOf(tx, from)
+	m, err := tx.Message()
 	if err != nil {
 		return machine.Skip{Why: machine.Invalid}
 	}
 
-	j := state.NewJournal(state.Of(e.leg))
-	next := j.GetNonce(from)
-	result, err := e.head.Apply(j, m, e.coinbase, available)
+	j := e.journal
+	j.Reset()
+	next := j.GetNonce(m.From)
+	result, err := e.machine.Apply(m, available)
 	switch {
 	case errors.Is(err, core.ErrNonceTooLow):
 		return machine.Skip{Why: machine.NonceLow, Number: next}
@@ -139,13 +140,13 @@ func (e *envelope) run(raw []byte) machine.Skip {
 		return lacking(evm.BytesFor(4 * max(available, evm.BaseGas)))
 	}
 
-	run := machine.Run{Gas: result.UsedGas, Succeeded: !result.Failed(), From: from, Nonce: m.Nonce, Logs: machine.PackLogs(j.Logs())}
+	run := machine.Run{Gas: result.UsedGas, Succeeded: !result.Failed(), From: m.From, Nonce: m.Nonce, Logs: machine.PackLogs(j.Logs())}
 	if result.Precompiles > available || len(run.Logs) > machine.MaxLogBytes {
-		j, run = e.fail(m)
+		run = e.fail(m)
 	}
 	size := eventFrame + len(machine.Runs.Encode(run))
 	if size > e.room+skipBytes {
-		return lacking(max(size, evm.BytesFor(max(tx.Gas(), result.Weight()))))
+		return lacking(max(size, evm.BytesFor(max(tx.Gas, result.Weight()))))
 	}
 	j.Flush(e.leg)
 	machine.Runs.Emit(e.leg, run)
@@ -154,10 +155,11 @@ func (e *envelope) run(raw []byte) machine.Skip {
 }
 
 // fail ends a valid transaction that no envelope could ever hold, as if it had run out of gas. Its sender would otherwise wait for ever.
-func (e *envelope) fail(m *core.Message) (*state.Journal, machine.Run) {
-	j, fee := state.NewJournal(state.Of(e.leg)), new(uint256.Int).Mul(uint256.NewInt(m.GasLimit), m.GasPrice)
+func (e *envelope) fail(m *core.Message) machine.Run {
+	j, fee := e.journal, new(uint256.Int).Mul(uint256.NewInt(m.GasLimit), m.GasPrice)
+	j.Reset()
 	j.SetNonce(m.From, m.Nonce+1, 0)
 	j.SubBalance(m.From, fee, 0)
 	j.AddBalance(e.coinbase, fee, 0)
-	return j, machine.Run{Gas: m.GasLimit, From: m.From, Nonce: m.Nonce}
+	return machine.Run{Gas: m.GasLimit, From: m.From, Nonce: m.Nonce}
 }

@@ -74,22 +74,43 @@ type Result struct {
 // Weight returns what the message takes of a leg's allowance.
 func (r Result) Weight() uint64 { return max(r.MaxUsedGas, r.Precompiles) }
 
-// Apply runs a message in the head's block. An error means that the message is invalid, and the journal must then be
-// dropped. Its text is the library's, so it must never become part of a result.
-func (h Head) Apply(j *state.Journal, m *core.Message, coinbase common.Address, allowance uint64) (Result, error) {
-	machine := vm.NewEVM(vm.BlockContext{
+// A Machine runs messages in one block, one after another, on one journal.
+type Machine struct {
+	vm    *vm.EVM
+	scale *scale
+}
+
+// Start returns a machine for the head's block. The caller must close it.
+func (h Head) Start(j *state.Journal, coinbase common.Address) Machine {
+	m := Machine{scale: scales.Get().(*scale), vm: vm.NewEVM(vm.BlockContext{
 		CanTransfer: core.CanTransfer, Transfer: core.Transfer, GetHash: func(n uint64) common.Hash { return BlockHash(h.Chain, n) },
 		Coinbase: coinbase, GasLimit: evm.MaxGas, BlockNumber: new(big.Int).SetUint64(h.Number), Time: h.Time,
 		Random: new(common.Hash), Difficulty: common.Big0, BaseFee: common.Big0, BlobBaseFee: common.Big1,
-	}, j, Rules(h.Chain), vm.Config{})
-	defer machine.Release()
-	s := scales.Get().(*scale)
-	defer scales.Put(s)
-	s.sum, s.allowed = 0, allowance
-	machine.SetPrecompiles(s.precompiles)
-	machine.SetJumpDestCache(jumps)
-	result, err := core.ApplyMessage(machine, m, nil)
-	return Result{result, s.sum}, err
+	}, j, Rules(h.Chain), vm.Config{})}
+	m.vm.SetPrecompiles(m.scale.precompiles)
+	m.vm.SetJumpDestCache(jumps)
+	return m
+}
+
+// Close gives the machine's memory to the next.
+func (m Machine) Close() {
+	m.vm.Release()
+	scales.Put(m.scale)
+}
+
+// Apply runs a message. The journal must be reset before the next. An error means that the message is invalid, and
+// the journal must then not be flushed. Its text is the library's, so it must never become part of a result.
+func (m Machine) Apply(message *core.Message, allowance uint64) (Result, error) {
+	m.scale.sum, m.scale.allowed = 0, allowance
+	result, err := core.ApplyMessage(m.vm, message, nil)
+	return Result{result, m.scale.sum}, err
+}
+
+// Apply runs a single message in the head's block, as [Machine.Apply] does.
+func (h Head) Apply(j *state.Journal, message *core.Message, coinbase common.Address, allowance uint64) (Result, error) {
+	m := h.Start(j, coinbase)
+	defer m.Close()
+	return m.Apply(message, allowance)
 }
 
 // Rules returns the rules of a chain, which has had Osaka's from its first block.

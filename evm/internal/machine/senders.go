@@ -56,14 +56,45 @@ func recoverOnce(key [sha256.Size]byte, recovery func() (common.Address, error))
 	return once()
 }
 
-// Sender returns who signed a transaction, which [Decode] has made from raw.
-func Sender(tx *types.Transaction, raw []byte) (common.Address, error) {
-	return recoverOnce(sha256.Sum256(raw), func() (common.Address, error) { return Recover(tx) })
+// Sent is a signed transaction, with what an instance must know before it pays for recovering the sender.
+type Sent struct {
+	Chain, Gas uint64
+	// Message recovers the sender at its first call. Callers share the message, and must not change it.
+	Message func() (*core.Message, error)
+}
+
+// sents holds what has been read ahead, which takes a sixth off the goroutine that executes. Each takes about 700 bytes.
+var sents = lru.NewCache[[sha256.Size]byte, Sent](1 << 15)
+
+// maxKeptBytes bounds the transactions in sents. Of longer ones only the sender is kept.
+const maxKeptBytes = 1 << 10
+
+// Read decodes a signed transaction as [Decode] does, unless it has done so lately.
+func Read(raw []byte) (Sent, error) {
+	key := sha256.Sum256(raw)
+	if sent, ok := sents.Peek(key); ok {
+		return sent, nil
+	}
+	tx, err := Decode(raw)
+	if err != nil {
+		return Sent{}, err
+	}
+	sent := Sent{tx.ChainId().Uint64(), tx.Gas(), sync.OnceValues(func() (*core.Message, error) {
+		from, err := recoverOnce(key, func() (common.Address, error) { return Recover(tx) })
+		if err != nil {
+			return nil, err
+		}
+		return core.TransactionToMessage(tx, knownSender{from: from}, common.Big0)
+	})}
+	if len(raw) <= maxKeptBytes {
+		sents.Add(key, sent)
+	}
+	return sent, nil
 }
 
 var errSignature = errors.New("invalid transaction v, r, s values")
 
-// Recover is [Sender] without the cache. It gives what go-ethereum's signer does, by a library that takes 0.57 of the time.
+// Recover returns who signed a transaction. It gives what go-ethereum's signer does, by a library that takes 0.57 of the time.
 func Recover(tx *types.Transaction) (common.Address, error) {
 	v, r, s := tx.RawSignatureValues()
 	if tx.Type() == types.LegacyTxType { // EIP-155 has added 35 and twice the chain ID.
@@ -97,11 +128,6 @@ func Signer(digest [32]byte, signature [evm.SignatureBytes]byte) (common.Address
 	return recoverOnce(sha256.Sum256(append(append([]byte{noTransaction}, digest[:]...), signature[:]...)), func() (common.Address, error) {
 		return recoverAddress(digest, signature[:64], signature[64]-27)
 	})
-}
-
-// MessageOf returns the message of a transaction whose sender is known.
-func MessageOf(tx *types.Transaction, from common.Address) (*core.Message, error) {
-	return core.TransactionToMessage(tx, knownSender{from: from}, common.Big0)
 }
 
 type knownSender struct {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -11,7 +12,7 @@ import (
 )
 
 // A Journal is one Ethereum transaction's view of the state. It reads each record once, can undo its changes back to any
-// snapshot, and writes nothing before [Journal.Flush]. So a transaction that turns out to be invalid just drops its journal.
+// snapshot, and writes nothing before [Journal.Flush]. So a transaction that turns out to be invalid is just never flushed.
 type Journal struct {
 	source Source
 
@@ -78,6 +79,31 @@ func NewJournal(s Source) *Journal {
 	return &Journal{source: s, accounts: map[common.Address]*account{}, cells: map[Slot]*cell{}}
 }
 
+// Reset drops all that the journal has read or changed, and keeps its memory for the next transaction.
+func (j *Journal) Reset() {
+	// Clearing a map would cost each transaction as much as the largest before it.
+	for _, e := range j.accountList {
+		delete(j.accounts, e.address)
+	}
+	for _, c := range j.cellList {
+		delete(j.cells, c.slot)
+	}
+	*j = Journal{
+		source: j.source, accounts: j.accounts, cells: j.cells,
+		accountList: j.accountList[:0], cellList: j.cellList[:0], undos: j.undos[:0], marks: j.marks[:0],
+	}
+}
+
+// push appends a value to a list, in the memory that an earlier transaction has left there if it can.
+func push[T any](list *[]*T, value T) *T {
+	n := len(*list)
+	if *list = slices.Grow(*list, 1)[:n+1]; (*list)[n] == nil {
+		(*list)[n] = new(T)
+	}
+	*(*list)[n] = value
+	return (*list)[n]
+}
+
 // Share has one contract's transient storage begin with what fill gives, and not with zeros.
 func (j *Journal) Share(contract common.Address, fill func(key common.Hash) common.Hash) {
 	j.shared.contract, j.shared.fill = contract, fill
@@ -102,8 +128,8 @@ func (j *Journal) Logs() []*types.Log { return j.logs }
 func (j *Journal) entry(a common.Address) *account {
 	e := j.accounts[a]
 	if e == nil {
-		e = &account{address: a}
-		j.accounts[a], j.accountList = e, append(j.accountList, e)
+		e = push(&j.accountList, account{address: a})
+		j.accounts[a] = e
 	}
 	return e
 }
@@ -130,8 +156,8 @@ func (j *Journal) change(a common.Address) *account {
 func (j *Journal) cell(slot Slot) *cell {
 	c := j.cells[slot]
 	if c == nil {
-		c = &cell{slot: slot}
-		j.cells[slot], j.cellList = c, append(j.cellList, c)
+		c = push(&j.cellList, cell{slot: slot})
+		j.cells[slot] = c
 	}
 	return c
 }

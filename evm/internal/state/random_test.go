@@ -128,9 +128,13 @@ func TestRandomProgramsRunAsOnGoEthereumsState(t *testing.T) {
 		theirs := tests.MakePreState(rawdb.NewMemoryDatabase(), first, false, rawdb.HashScheme)
 		inLeg(func(leg *appkit.Leg) {
 			w, db := newWorld(leg, first), theirs.StateDB
+			j := state.NewJournal(w)
+			ours := head.Start(j, coinbase) // One serves the whole series, as in an envelope.
+			defer ours.Close()
 			for step := range 6 {
-				m, j, hash := a.message(db.GetNonce), state.NewJournal(w), common.Hash{byte(step)}
-				got, err := head.Apply(j, m, coinbase, evm.MaxGas)
+				j.Reset()
+				m, hash := a.message(db.GetNonce), common.Hash{byte(step)}
+				got, err := ours.Apply(m, evm.MaxGas)
 
 				db.SetTxContext(hash, step, 0)
 				before := db.Snapshot()
