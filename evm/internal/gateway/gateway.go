@@ -16,7 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/errgroup"
@@ -76,7 +76,7 @@ type tip struct {
 
 // Run keeps a gateway until ctx ends, or its index cannot go on. Once that has caught up it calls serve, which must end with its context.
 func Run(ctx context.Context, config Config, serve func(context.Context, *Gateway) error) error {
-	x, err := openIndex(config.Dir, config.Log)
+	x, err := openIndex(vfs.Default, config.Dir, config.Log)
 	if err != nil {
 		return err
 	}
@@ -223,7 +223,7 @@ func (g *Gateway) extend(blocks []*block, next format.Height, current time.Time)
 	}
 	t.Next = next
 	w.set([]byte{keyProgress}, t.progress)
-	if err := w.commit(pebble.NoSync); err != nil {
+	if err := w.commit(); err != nil {
 		return err
 	}
 	g.withPool(func(p *pool) {

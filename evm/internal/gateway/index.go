@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
@@ -18,7 +20,11 @@ import (
 
 // An index is a gateway's database. Its blocks can be made again from the instance's history, so they are not synced. The
 // transactions that wait cannot, so each is synced before it is acknowledged, and is deleted in the write that adds its block.
-type index struct{ db *pebble.DB }
+type index struct {
+	db *pebble.DB
+	// kept counts the waiting transactions that were written, and synced is a count that a sync has covered.
+	kept, synced atomic.Uint64
+}
 
 // The first byte of each kind of key, with what follows it and what it holds. Values are RLP.
 const (
@@ -51,14 +57,14 @@ func (p place) key() []byte {
 
 func keyOf(kind byte, name []byte) []byte { return append([]byte{kind}, name...) }
 
-func openIndex(dir string, log *slog.Logger) (*index, error) {
-	options := &pebble.Options{Logger: pebbleLog{log}, MemTableSize: 32 << 20, CacheSize: 64 << 20}
+func openIndex(disk vfs.FS, dir string, log *slog.Logger) (*index, error) {
+	options := &pebble.Options{FS: disk, Logger: pebbleLog{log}, MemTableSize: 32 << 20, CacheSize: 64 << 20}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Most hashes that are asked for are not there yet.
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, fmt.Errorf("open the index in %s, which only one gateway can use: %w", dir, err)
 	}
-	return &index{db}, nil
+	return &index{db: db}, nil
 }
 
 type pebbleLog struct{ log *slog.Logger }
@@ -119,6 +125,27 @@ func (x *index) nonceOf(a common.Address) (uint64, error) {
 	return *nonce, err
 }
 
+// keep writes a waiting transaction, without a sync.
+func (x *index) keep(w *waiting) error {
+	defer x.kept.Add(1)
+	change := x.write()
+	change.set(keyOf(keyWaiting, w.Tx.Hash().Bytes()), w)
+	return change.commit()
+}
+
+// sync comes before each answer, and so once for a whole batch of requests. It costs nothing if all that was kept is on the disk.
+func (x *index) sync() error {
+	kept := x.kept.Load()
+	if x.synced.Load() >= kept {
+		return nil
+	}
+	err := x.db.LogData(nil, pebble.Sync)
+	if err == nil {
+		x.synced.Store(kept) // If an older count overwrites a newer, that costs one sync too many.
+	}
+	return err
+}
+
 // A write collects changes that take effect together.
 type write struct {
 	batch *pebble.Batch
@@ -148,10 +175,10 @@ func (w *write) addBlock(chain uint64, b *block) {
 	}
 }
 
-func (w *write) commit(options *pebble.WriteOptions) error {
+func (w *write) commit() error {
 	defer w.batch.Close()
 	if w.err != nil {
 		return w.err
 	}
-	return w.batch.Commit(options)
+	return w.batch.Commit(pebble.NoSync)
 }

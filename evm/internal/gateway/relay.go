@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -44,7 +43,7 @@ func (g *Gateway) withPool(use func(*pool)) {
 func (g *Gateway) drop(w *waiting, why error) {
 	g.drops.Add(w.Tx.Hash(), why)
 	change := g.index.write()
-	if change.forget(w.Tx.Hash()); change.commit(pebble.NoSync) != nil {
+	if change.forget(w.Tx.Hash()); change.commit() != nil {
 		g.Log.Error("a dropped transaction stays in the index", "hash", w.Tx.Hash())
 	}
 }
@@ -63,25 +62,29 @@ func (g *Gateway) restore() error {
 	return nil
 }
 
-// enter adds a transaction that is on the disk to the pool, given a lower bound on its sender's nonce.
+// enter adds a transaction that is in the index to the pool, given a lower bound on its sender's nonce.
 func (g *Gateway) enter(w *waiting, nonce uint64) (err error) {
-	// A block gets into the index before the pool hears of it. So under the lock either the index shows it, or the pool will hear.
-	g.withPool(func(p *pool) {
+	// A block gets into the index before the pool hears of it. So unless the pool has
+	// heard of one during the reads, either they show the transaction, or the pool will hear.
+	for overtaken := true; overtaken; {
+		heard := g.newest().Latest
 		at, placeErr := g.index.placeOf(w.Tx.Hash())
 		indexed, nonceErr := g.index.nonceOf(w.From)
-		switch err = errors.Join(placeErr, nonceErr); {
-		case err != nil, p.byHash[w.Tx.Hash()] != nil:
-		case at != nil:
-			g.drop(w, nil)
-		default:
-			g.drops.Remove(w.Tx.Hash())
-			err = p.add(w, max(nonce, indexed))
-		}
-	})
+		g.withPool(func(p *pool) {
+			switch err, overtaken = errors.Join(placeErr, nonceErr), g.tip.Latest != heard; {
+			case err != nil, overtaken, p.byHash[w.Tx.Hash()] != nil:
+			case at != nil:
+				g.drop(w, nil)
+			default:
+				g.drops.Remove(w.Tx.Hash())
+				err = p.add(w, max(nonce, indexed))
+			}
+		})
+	}
 	return err
 }
 
-// admit accepts a signed transaction, and returns once that would survive a crash. It is no error to send one again.
+// admit accepts a signed transaction, which survives a crash after the next [index.sync]. It is no error to send one again.
 func (g *Gateway) admit(ctx context.Context, raw []byte) (common.Hash, error) {
 	tx, err := machine.Decode(raw)
 	if err == nil {
@@ -107,9 +110,7 @@ func (g *Gateway) admit(ctx context.Context, raw []byte) (common.Hash, error) {
 		}
 		return common.Hash{}, err
 	}
-	change := g.index.write()
-	change.set(keyOf(keyWaiting, tx.Hash().Bytes()), w)
-	if err := change.commit(pebble.Sync); err != nil {
+	if err := g.index.keep(w); err != nil {
 		return common.Hash{}, err
 	}
 	return tx.Hash(), g.enter(w, nonce)

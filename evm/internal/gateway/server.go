@@ -42,6 +42,7 @@ type Access struct {
 type server struct {
 	Access
 	rpc     *rpc.Server
+	sync    func() error // must succeed before any answer leaves
 	cors    *cors.Cors
 	tokens  map[[sha256.Size]byte]bool // Hashed, so that the time of a look-up tells nothing.
 	mu      sync.Mutex
@@ -51,7 +52,7 @@ type server struct {
 
 // Serve answers JSON-RPC over HTTP and WebSocket until ctx ends.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener, access Access) error {
-	s := newServer(access)
+	s := newServer(access, g.index.sync)
 	if err := errors.Join(
 		s.rpc.RegisterName("eth", eth{g}), s.rpc.RegisterName("eth", filters{g, lru.NewCache[rpc.ID, *filter](maxFilters)}),
 		s.rpc.RegisterName("net", netAPI{g}), s.rpc.RegisterName("web3", web3{}), s.rpc.RegisterName("megablock", megablock{g}),
@@ -71,8 +72,8 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener, access Acces
 	return nil
 }
 
-func newServer(access Access) *server {
-	s := &server{Access: access, rpc: rpc.NewServer(), tokens: map[[sha256.Size]byte]bool{}, callers: lru.NewBasicLRU[string, chan struct{}](maxCallers)}
+func newServer(access Access, sync func() error) *server {
+	s := &server{Access: access, sync: sync, rpc: rpc.NewServer(), tokens: map[[sha256.Size]byte]bool{}, callers: lru.NewBasicLRU[string, chan struct{}](maxCallers)}
 	s.rpc.SetBatchLimits(maxBatch, maxBatchBytes)
 	s.rpc.SetHTTPBodyLimit(maxRequestBytes)
 	options := cors.Options{AllowedOrigins: access.Origins, AllowedMethods: []string{http.MethodPost}, AllowedHeaders: []string{"*"}, MaxAge: 600}
@@ -111,12 +112,29 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	select {
 	case requests <- struct{}{}:
 		defer func() { <-requests }()
-		s.rpc.ServeHTTP(w, r)
+		s.rpc.ServeHTTP(syncedWriter{w, s.sync}, r)
 	default:
 		w.Header().Set("Retry-After", "1")
 		http.Error(w, "too many requests are under way", http.StatusTooManyRequests)
 	}
 }
+
+// A syncedWriter writes no answer before its sync has succeeded.
+type syncedWriter struct {
+	http.ResponseWriter
+	sync func() error
+}
+
+func (w syncedWriter) Write(answer []byte) (int, error) {
+	if err := w.sync(); err != nil {
+		w.WriteHeader(http.StatusInternalServerError)
+		return 0, err
+	}
+	return w.ResponseWriter.Write(answer)
+}
+
+// Flush lets the RPC server send the answer to a request that has timed out.
+func (w syncedWriter) Flush() { _ = http.NewResponseController(w.ResponseWriter).Flush() }
 
 func isLocalName(host string) bool {
 	if name, _, err := net.SplitHostPort(host); err == nil {

@@ -34,7 +34,7 @@ func (t turnstile) Pass(ctx context.Context) bool {
 }
 
 func serveTest(t *testing.T, access Access) (*server, *httptest.Server) {
-	s := newServer(access)
+	s := newServer(access, func() error { return nil })
 	must.Do(s.rpc.RegisterName("web3", web3{}))
 	web := httptest.NewServer(s.cors.Handler(s))
 	t.Cleanup(web.Close)

@@ -19,6 +19,7 @@ type socket struct {
 	*websocket.Conn
 	ctx      context.Context
 	requests chan struct{} // the caller's
+	sync     func() error
 	unread   []byte
 
 	mu     sync.Mutex
@@ -34,7 +35,7 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request, requests ch
 		return // It has answered.
 	}
 	conn.SetReadLimit(maxRequestBytes)
-	stream := &socket{Conn: conn, ctx: r.Context(), requests: requests}
+	stream := &socket{Conn: conn, ctx: r.Context(), requests: requests, sync: s.sync}
 	defer stream.release(true)
 	s.rpc.ServeCodec(rpc.NewCodec(stream), 0)
 }
@@ -79,7 +80,10 @@ func wantsAnswer(message []byte) bool {
 
 // Write gets one whole message.
 func (s *socket) Write(message []byte) (int, error) {
-	err := s.WriteMessage(websocket.TextMessage, message)
+	err := s.sync()
+	if err == nil {
+		err = s.WriteMessage(websocket.TextMessage, message)
+	}
 	if !bytes.HasPrefix(message, []byte(`{"jsonrpc":"2.0","method"`)) { // a subscription's news
 		s.mu.Lock()
 		if s.held > 0 {
