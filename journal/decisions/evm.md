@@ -69,11 +69,19 @@ Recovering senders was 70% of the CPU of an instance and its gateway together. O
 | With secp256k1-voi | 15,925; 17,583; 17,771 |
 
 So the quicker recovery saves CPU, and does not raise this rate. We had guessed that recovery was the limit. A second instance raises the rate by a fifth to a half, so the limit is more likely the one goroutine that executes an instance, at about 57 µs a transfer with the waits of its height.
-We have not profiled that, and so have shown no floor. What to try next:
 
-- Decode each transaction and make its message in `Ahead`, and reuse the journal and the interpreter within an envelope.
-- The gateway recovers each sender again, and makes three look-ups in its index for each transaction, two of them under its lock.
-- An envelope could carry its senders' keys, so that validators verify a batch in place of recovering each.
+A profile of `BenchmarkTransfer` bore that out. On a busy machine that goroutine took 87 to 91 µs a transfer, of which the interpreter's loop was 31 to 34. The rest went to decoding, to setting up an interpreter and a journal for each transaction, and to 256 allocations.
+Transactions are now decoded ahead, beside their recovery, and an envelope has one interpreter and one journal. That leaves 60 µs and 94 allocations, and half of the time is in go-ethereum's loop.
+
+The gateway's limit was another. The RPC server answers the requests of a batch in turn, and each transaction had its own sync. It now syncs once before any answer leaves, and reads its index outside the pool's lock.
+
+| Eight quiet cores, three runs each, in turn | Before | After both changes |
+|---|---|---|
+| Envelopes, which only the first change touches | 19,529; 17,749; 17,632 | 21,347; 21,643; 20,955 |
+| JSON-RPC | 9,714; 9,693; 9,145 | 13,030; 13,015; 14,817 |
+
+We did not build speculative execution of an envelope's transfers on several cores. With skewed holders most transfers write a slot that another of the same height writes too, so we expect most to run twice.
+An envelope could also carry its senders' keys, so that validators verify a batch in place of recovering each. That would save CPU, and not raise this rate.
 
 **Isolation.** Sixteen payers that burn gas in one instance raise another's p99 from 139 ms to 253 with singles, and to about 310 with bundles. We have not measured where that time goes. For bundles it is probably the proposer's pace of 150 ms, which they may fill.
 For singles it is probably the wait for a busy application before a height leaves it behind. Both would be mended in the executor, and not in the instance.
