@@ -12,11 +12,12 @@
  * rolled back. Then 3 is honest and votes, but never answers. Of 7 units of power, 0 and a traitor
  * hold two each. So a seventh is silent, and the traitor and 2 hold just under half.
  *
- * AHEAD is a design that the engine does not have yet: the first round's prevotes run ahead of the open height. No record
- * holds them and no answer shows them. So a key can have precommitted at the second height above the newest certificate
- * that a recovery finds, and the recovery must take a lock at both. The height here is either of the two, anew at each
- * loss: it can be the second for as long as no whole validator has signed there. The two heights share nothing else,
- * since only a block on the decided parent is ever precommitted.
+ * With AHEAD the first round's prevotes run ahead of the open height. No record holds them and no answer shows them. So a key
+ * can have precommitted at the second height above the newest certificate that a recovery finds. The height here is either
+ * of the two, anew at each loss: it can be the second for as long as no whole validator has signed there. Of the height below,
+ * all that matters then is how the recovery ends there. If that is decided first, the key takes a lock here too. If the key takes
+ * its lock there, all that it has heard have voted so far that they precommit no block in the first round here.
+ * ahead.pml has both heights at once, with fewer rounds.
  *
  * Only signers are modelled. A key may sign whatever its record and its lock permit, in any
  * round that the pacer could enter. The traitor has no process, as in the other models.
@@ -66,6 +67,7 @@ typedef Validator {
 	byte lockRound;  /* of its lock and of its valid block, which is candidate[lockRound] */
 
 	bit hasPrevotedFirst; /* with AHEAD; it never does after a start */
+	bit hasSpentFirst;    /* Record.Spent */
 	byte heard; /* bit j is set if j's second answer has come */
 
 	/* The truth about the key: the last position of any vote, and of any but an opening. */
@@ -107,7 +109,11 @@ hidden byte i, j, k, moved; /* scratch: `hidden` keeps it out of the state */
 #define isFirst(r) false
 #define isAided(me, r, step) true
 #endif
-#define maySign(me, r, step) ((r) <= ROUNDS && isAided(me, r, step) && leavesRoom(me, r) && !v[me].recovering && \
+#ifndef isThere /* ahead.pml has its own, and its own adversary */
+#define ONE_HEIGHT
+#define isThere(me, r, step) true
+#endif
+#define maySign(me, r, step) ((r) <= ROUNDS && isThere(me, r, step) && isAided(me, r, step) && leavesRoom(me, r) && !v[me].recovering && \
 	(r) >= v[me].firstRound && at(r, step) > v[me].furthest && (mayEnter(me, r) || goesAhead(me, r, step)))
 
 #define overrules(me, k, r) \
@@ -132,7 +138,8 @@ inline forget() {
 
 inline sign(me, position) {
 	require(position > v[me].everVoted, "double signature");
-	v[me].hasPrevotedFirst = 0; /* which no longer matters */
+	v[me].hasPrevotedFirst = 0; /* These no longer matter. */
+	v[me].hasSpentFirst = 0;
 	v[me].everVoted = position;
 	v[me].everReached = max(v[me].everReached, position);
 	v[me].furthest = position;
@@ -182,7 +189,7 @@ inline voteIn(me, r) {
 #ifndef SILENT /* A polka for the other block releases the same locks, and that search is large. */
 	:: d_step { mayPrevote(me, r, NIL) -> prevote(me, r, NIL) }
 #endif
-	:: d_step { maySign(me, r, PRECOMMIT) && polka(r) && isBlock(candidate[r]) -> precommitBlock(me, r) }
+	:: d_step { maySign(me, r, PRECOMMIT) && polka(r) && isBlock(candidate[r]) && !(isFirst(r) && v[me].hasSpentFirst) -> precommitBlock(me, r) }
 #endif
 #ifdef SILENT /* A nil precommit serves only to end a round, or to let the recovery hear its sender. */
 	:: d_step { maySign(me, r, PRECOMMIT) && r < ROUNDS && (passed(at(r, PRECOMMIT)) < QUORUM || me < 2 && r + 1 == v[2].firstRound) -> precommitNil(me, r) }
@@ -219,11 +226,7 @@ inline loseAndResume(me, r) {
 	v[me].lockRound = max(v[0].lockRound, v[1].lockRound)
 #else
 	require(at(r, PRECOMMIT) > v[me].everVoted, "double signature");
-#ifdef NO_SECOND_LOCK
-	v[me].recovering = r > 2;
-#else
 	v[me].recovering = true;
-#endif
 #if defined(AHEAD) && !defined(TWO_LOST)
 	when(r == 2 && v[me].lockRound == 1, reached("a key forgets a lock of the second height"));
 #endif
@@ -247,6 +250,22 @@ inline hear(me, peer) {
 		v[me].recovering = false
 	:: else
 	fi
+}
+
+/*
+ * Signer.Relock at the height below. Those whom the key has heard voted there before they signed anything here.
+ * They may have done so earlier than in this step, and the key may hear of it later, but neither lets anyone sign more.
+ */
+#define mayRelockBelow(me) (isFirst(v[me].firstRound - 1) && v[me].recovering && shown(0) == 0 && shown(1) == 0)
+
+inline relockBelow(me) {
+	printf("%d is recovered at the height below\n", me);
+	when(precommits[1] > 0, reached("a key goes on without the lock of its second height"));
+	v[0].hasSpentFirst = 1;
+	v[1].hasSpentFirst = !(UNHEARD >> 1 & 1);
+	v[me].recovering = false;
+	v[me].heard = (1 << HONEST) - 1;
+	v[me].lockRound = 0
 }
 
 /* A certificate for the height ends the recovery too, and the key signs no more there. */
@@ -292,6 +311,9 @@ inline recoveryStep(me) {
 #ifdef TWO_LOST
 	:: d_step { mayHear(me, 2) -> hear(me, 2) }
 	:: d_step { mayHear(me, 3) -> hear(me, 3) }
+#endif
+#if defined(AHEAD) && !defined(TWO_LOST)
+	:: d_step { mayRelockBelow(me) -> relockBelow(me) }
 #endif
 	:: d_step { v[me].recovering && certified != NOTHING -> learnCertificate(me) }
 	fi
@@ -349,6 +371,7 @@ inline anyVote(me) {
 	fi
 }
 
+#ifdef ONE_HEIGHT
 active proctype adversary() {
 end: /* a run may stop here, when it has used up its rounds */
 	do
@@ -367,3 +390,4 @@ end: /* a run may stop here, when it has used up its rounds */
 #endif
 	od
 }
+#endif

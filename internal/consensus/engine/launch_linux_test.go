@@ -35,7 +35,7 @@ func TestAServiceFindsTheMemoThatAShellHasLeftOnce(t *testing.T) {
 			must.Get(reminder{Last: fixedPosition{Height: memo.height}}.write(MemoFor(signerDir)))
 		}
 		t.Setenv("RUNTIME_DIRECTORY", service)
-		if kept := reachOf(MemoFor(signerDir).Read()).Height; uint64(kept) != max(5, byHand) {
+		if kept := must.Get(parseReminder(MemoFor(signerDir).Read())).reach().Height; uint64(kept) != max(5, byHand) {
 			t.Errorf("of its own memo of height 5 and a shell's of %d, the service keeps that of %d", byHand, kept)
 		}
 	}

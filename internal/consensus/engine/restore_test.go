@@ -124,7 +124,7 @@ func TestARecoveryOvertakenByTheDecisionSignsNoMoreThere(t *testing.T) {
 	e.voter.intend(&intent{Statement: signer.Statement{Position: late}})
 	e.Learn(certificateAt(1))
 	must.Get(e.voter.work())
-	if _, signed := c.statement(0, late); signed || e.voter.signer.Record().Recovering {
+	if _, signed := c.statement(0, late); signed || e.voter.signer.Record().Abstain != late.Height {
 		t.Errorf("it has prevoted: %t; its record: %+v", signed, e.voter.signer.Record())
 	}
 }

@@ -25,7 +25,7 @@ import (
 // BlindHeights is how far above the newest certificate that a vouching quorum of others
 // has shown a key may have voted. To vote at h+2 it saw a quorum precommit h+1. The two
 // quorums share an honest validator, which therefore held the certificate of h, and
-// has not forgotten it.
+// has not forgotten it. One that may have, as after a reboot, says so and does not count.
 const BlindHeights = 2
 
 // Unsettled is [Facts.Settled] while the key may go by its record at no height.
@@ -36,6 +36,10 @@ const Poll = 20 * time.Millisecond
 
 // AwaitsRosters is what the operator is told until [Facts.KnowsRosters].
 const AwaitsRosters = "execution is catching up, and until then the key cannot know whom it must hear from"
+
+// WhySplit is what the operator is told of [Facts.Split].
+const WhySplit = "two blocks have a quorum's first prevotes at the open height, so over a third of the power is faulty or has lost its node keys. " +
+	"If the chain has halted, see \"Two blocks in the first round\" in docs/run/operations.md"
 
 // A State is how far a key has come.
 type State uint8
@@ -218,6 +222,8 @@ func (m *Machine) dispel(f *Facts) Step {
 // opening draws them all past those rounds, and then they are asked again. If a block
 // has been decided, or ever can be there, it is the latest valid block that they show.
 //
+// That also draws them to the [signer.SpendingRound]. If the height is decided first, all this is done again at the next.
+//
 // It waits for its own opening too. Until a remote signer has signed that, the bar may still rise.
 func relock(f *Facts) Step {
 	barred := f.lastBarred()
@@ -227,6 +233,8 @@ func relock(f *Facts) Step {
 		step.Action = Forgo
 	case opening.After(f.Peers[f.Self].Furthest):
 		step.Obstacle = fmt.Sprintf("its recovery waits for the key to sign in round %d", opening.Round)
+	case f.Split && f.Valid.Round == 0:
+		step.Obstacle = "its recovery cannot tell which block to lock on: " + WhySplit
 	case unheard == "" || f.Record.Unattended && power.HidesNoQuorum(f.Open, f.passedOrForgot):
 		step.Action = Relock
 	default:

@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/signer"
 )
@@ -82,4 +85,22 @@ func TestARebootRecoversByItselfOnlyOnTheWordOfFiveSixths(t *testing.T) {
 	f.hear(1, 3)
 	f.AllTestified, f.EnoughTestified = true, true
 	m.expect(t, f, Step{State: Recovering, Action: ResumeUnattended, Height: 11, Bars: [2]int{3, 1}})
+}
+
+func TestEveryRecoveryDrawsTheOthersToTheSpendingRound(t *testing.T) {
+	key := must.Get(signer.Open(vfs.NewMem(), "signer", nil, nil))
+	defer key.Close()
+	must.Do(key.Resume(1, BarsAfter(0)))
+	if barred := started(*key.Record()).lastBarred(); barred.Round < signer.SpendingRound {
+		t.Errorf("it waits only for their %v", barred)
+	}
+}
+
+func TestARecoveryLocksOnNeitherOfTwoFirstPolkas(t *testing.T) {
+	m, f := new(Machine), started(signer.Record{Recovering: true, Abstain: 10, BarredRounds: [2]int{3}})
+	f.hear(3, 0, 1, 2, 3)
+	f.Split, f.Valid.Height = true, 11
+	m.expect(t, f, Step{State: Recovering})
+	f.Valid.Round = 1 // whose polka is for the block that has a certificate, if either has
+	m.expect(t, f, Step{State: Recovering, Action: Relock, Height: 11})
 }

@@ -51,7 +51,16 @@ type Record struct {
 	Signed [stepCount]Statement
 	// Lock is the last precommit for a block. After [Signer.Relock] it has no signature.
 	Lock Statement
+	// Spent, unless it is zero, is a height in whose round 0 the key precommits no block: see [SpendingRound].
+	Spent format.Height
 }
+
+// SpendingRound is the round of one height after whose precommit a key gives up round 0 of the next.
+//
+// The prevotes of round 0 are made ahead, so a key may have precommitted a block one height above that at which all the others
+// stand, and then have lost its record. Its recovery draws them at least to this precommit. Its forgotten one
+// can then be part of no certificate, so it needs no lock there, and depends on nobody once it has said that it votes.
+const SpendingRound = 2
 
 // Last returns the latest position at which the key has signed.
 func (r *Record) Last() (last Position) {
@@ -73,8 +82,8 @@ func (r *Record) ForgotAt(height format.Height) bool {
 
 // remembers is false from the loss of the record until the key has voted again.
 func (r *Record) remembers() bool {
-	restored := r.Abstain > 0 || r.BarredRounds[0] > 0
-	return r.Intact || !r.Lost && (!restored || r.Signed[Prevote].Height > 0)
+	restored, precommit := r.Abstain > 0 || r.BarredRounds[0] > 0, r.Signed[Precommit]
+	return r.Intact || !r.Lost && (!restored || r.Signed[Prevote].Height > 0 || precommit.Height > 0 && !precommit.IsOpening())
 }
 
 // lose makes a record one that [Record.Forgot]. A recovery that no operator has asked for ends with that.
@@ -153,6 +162,9 @@ func (r *Record) decide(want Statement, released bool) (say Statement, repeat bo
 	if want.Step == Prevote && want.Height == r.Lock.Height && !released {
 		want.Block = r.Lock.Block
 	}
+	if want.Position == (Position{Height: r.Spent, Step: Precommit}) {
+		want.Block = Block{}
+	}
 	return want, false, nil
 }
 
@@ -161,6 +173,11 @@ func (r Record) with(s Statement) Record {
 	r.Signed[s.Step] = s
 	if s.Step == Precommit && !s.Block.IsNil() {
 		r.Lock = s
+	}
+	if !(Position{Height: s.Height, Round: SpendingRound, Step: Precommit}).After(s.Position) {
+		r.Spent = s.Height + 1
+	} else if !(Position{Height: r.Spent, Step: Precommit}).After(s.Position) {
+		r.Spent = 0
 	}
 	return r
 }
@@ -200,8 +217,11 @@ func (r *Record) encode() []byte {
 		b = s.Append(b)
 	}
 	b = r.Lock.Append(b)
-	if r.Unattended || r.Intact || r.Voids {
+	if r.Unattended || r.Intact || r.Voids || r.Spent > 0 {
 		b = codec.AppendUint(codec.AppendBool(codec.AppendBool(codec.AppendBool(b, r.Unattended), r.Intact), r.Voids), r.VoidAbove)
+	}
+	if r.Spent > 0 {
+		b = codec.AppendUint(b, r.Spent)
 	}
 	return b
 }
@@ -225,6 +245,9 @@ func readRecord(r *codec.Reader) (record Record) {
 	if r.Len() > 0 {
 		record.Unattended, record.Intact, record.Voids = r.Bool(), r.Bool(), r.Bool()
 		record.VoidAbove = format.Height(r.Uint())
+	}
+	if r.Len() > 0 {
+		record.Spent = format.Height(r.Uint())
 	}
 	return record
 }

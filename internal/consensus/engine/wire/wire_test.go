@@ -76,6 +76,7 @@ func FuzzAnswer(f *testing.F) {
 		Votes:        []Vote{{0, vote}, {7, vote}},
 		Valid:        &Valid{Polka: proposal.Polka, Content: proposal.Content},
 		Vouches:      true,
+		Doubts:       true,
 		Forgot:       true,
 		Proposal:     proposal,
 		Witnessed:    &vote,

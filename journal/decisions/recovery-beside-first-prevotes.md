@@ -1,0 +1,47 @@
+# Recovery beside prevotes that run ahead
+
+**The problem.** Once the first round's prevotes run ahead, a polka no longer shows that its voters have the certificate below. A key can precommit at N+2 while all that answer its recovery are at N. The old recovery then forks, with one traitor.
+And a first prevote is never saved, so a restart could repeat one. [The design](../../docs/design/rejoining.md#votes-that-are-made-ahead) has the rules.
+
+## The forgotten precommit
+
+| Option | Verdict |
+|---|---|
+| Take a lock at N+2 too, once that height opens | Safe, and built first. But the key says that it votes at N+1, and then needs the answers of all again. `TestMelee` halted when the traitor fell silent in between, and so did a blackout at the last height of a key. Each would have needed an operator. |
+| Lock on whatever first polka is shown | A key that is shown none cannot know that there is none. |
+| Have each peer promise, when asked, to precommit nil in round 0 of N+2 | A sync inside an answer, and a liar can ask at every height. |
+| **Whoever comes to the precommit of round 2 gives up round 0 of the next height** | The recovery draws its peers there anyway, so their votes are the promise. The second lock is left for a height that is decided first, when the key has not yet said that it votes. It costs one round after each height that needed three. |
+
+## The bound on a lost record
+
+A recovered or rebooted key that vouches for its tip may have precommitted two heights above it. A wiped peer can then have signed at N+3.
+
+| Option | Verdict |
+|---|---|
+| Abstain for three heights | The roster that must vouch moves one height too, and with it every rule about the end of an era. |
+| **Such a key says so, and does not count toward a bound** | One bit in the answer. It still counts toward finding the chain, or a blackout would never end. |
+
+## Quiet heights
+
+To be quiet through N+5 after every start would send five heights to a second round at each restart of a needed validator. The memo notes the last first prevote instead, which is one write to a tmpfs.
+A key that owes its fence could have stayed quiet until it has that. After a blackout of 100 that is some 67 heights without a first polka, so it prevotes at the open height meanwhile.
+
+## Searches
+
+All are exhaustive. The times are of one core on a machine with a load of over 200.
+
+| Search | States | Time | In CI |
+|---|---|---|---|
+| `ahead`: both heights, two keys in turn, 3 rounds | 2.9 million | 17 s | yes |
+| `recovery -DAHEAD`: either height, 4 rounds, 2 losses | 14.6 million | 363 s | yes |
+| `recovery -DAHEAD -DSILENT -DLOSSES=1`, with only the second lock | 83.7 million | 347 s, in 10 GB | no |
+| `greeting`, 2 lost records | 2.6 million | 64 s | yes |
+| `greeting -DFRESH`, with the precommits of any of three heights | 378,000 | 5 s | yes |
+| `stints -DDEPTH=2` | 3.4 million | 30 s | yes |
+
+`ahead` found one double signature. A key is recovered at N+1 with a forgotten prevote at N+2, and a second loses its record before N+1 is decided. With the traitor those are three quarters of the power,
+so that is beyond a recovery's bound, and was so before. The operator's page now says for how long a recovered validator counts.
+
+**Not searched:** two first polkas, a change of roster between a recovery's two heights, an unattended recovery over both heights at once, and that the second lock ends in calm.
+
+**Not mended.** A recovered key locks on a first polka without having executed its block. So thieves of two thirds of the node keys could have keys that recover just then prevote any block.
