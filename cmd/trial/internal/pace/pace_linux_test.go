@@ -16,6 +16,7 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/check"
 	"tidewater.example/megablock/cmd/trial/internal/load"
 	"tidewater.example/megablock/cmd/trial/internal/machine"
+	"tidewater.example/megablock/cmd/trial/internal/model"
 	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/cmd/trial/internal/rig"
 	"tidewater.example/megablock/cmd/trial/internal/schedule"
@@ -88,7 +89,7 @@ func BenchmarkGenerator(b *testing.B) {
 	must.Get(c.Sync(ctx))
 	var timeline *schedule.Timeline
 	checker := must.Get(check.New(check.Config{
-		Genesis: g, Accounts: accounts.Addresses, Shares: 1, Honest: rig.Honest(w), FirstRules: 1,
+		Genesis: g, Accounts: accounts.Addresses, Shares: 1, Honest: rig.Honest(w), FirstRules: model.NewestRules,
 		Now: func() time.Duration { return timeline.Now() }, Log: slog.New(slog.DiscardHandler),
 	}))
 	timeline = schedule.New(w, time.Now().Add(2*time.Second))
