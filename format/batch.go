@@ -42,7 +42,7 @@ func NewBatch(lane int, seq uint64, prev Hash, txs []*Tx) *Batch {
 	b = codec.AppendUint(codec.AppendUint(b, lane), seq)
 	b = append(b, prev[:]...)
 	b = codec.AppendList(b, txs, func(tx *Tx, b []byte) []byte { return codec.AppendBytes(b, tx.Bytes) })
-	batch, err := ParseBatch(b)
+	batch, err := parseBatch(b, txs)
 	if err != nil {
 		panic(fmt.Sprintf("format: new batch: %v", err))
 	}
@@ -50,7 +50,10 @@ func NewBatch(lane int, seq uint64, prev Hash, txs []*Tx) *Batch {
 }
 
 // ParseBatch decodes a batch and its transactions. It checks no signature.
-func ParseBatch(b []byte) (*Batch, error) {
+func ParseBatch(b []byte) (*Batch, error) { return parseBatch(b, nil) }
+
+// parseBatch takes the IDs from the transactions that the batch was made of, unless those are nil.
+func parseBatch(b []byte, known []*Tx) (*Batch, error) {
 	if len(b) > MaxBatchBytes {
 		return nil, fmt.Errorf("%w: a batch of %d bytes", ErrMalformed, len(b))
 	}
@@ -59,8 +62,13 @@ func ParseBatch(b []byte) (*Batch, error) {
 	txs := make([]Tx, count)
 	batch.Bytes, batch.Txs = b, make([]*Tx, count)
 	for i := range txs {
-		if err := txs[i].parse(r.Bytes(MaxTxBytes, "transaction")); err != nil {
+		if err := txs[i].parseFields(r.Bytes(MaxTxBytes, "transaction")); err != nil {
 			return nil, fmt.Errorf("transaction %d: %w", i, err)
+		}
+		if known != nil {
+			txs[i].ID = known[i].ID
+		} else {
+			txs[i].identify()
 		}
 		batch.Txs[i] = &txs[i]
 	}
