@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/api/apicodec"
 	"tidewater.example/megablock/internal/base/fair"
 	"tidewater.example/megablock/internal/base/printable"
 	"tidewater.example/megablock/internal/base/wait"
@@ -72,6 +73,7 @@ type session struct {
 	// These are the reader's alone.
 	certificates [streamCertificates]*Certificate
 	settlements  uint64
+	decoder      format.ReceiptDecoder
 	trail        format.Trail
 }
 
@@ -120,6 +122,7 @@ func (l *link) leave(grace time.Duration) {
 // runSession serves a stream until it fails, and then moves its flights on.
 func (c *Client) runSession(ctx context.Context, s *session) {
 	stream := s.link.service.SubmitStream(ctx)
+	stream.RequestHeader().Set(apicodec.SharedPathsHeader, "1")
 	var writer sync.WaitGroup
 	writer.Go(func() { s.write(ctx, stream, c.nextLinger) })
 	err := printable.Error(c.read(s, stream))
@@ -263,22 +266,28 @@ func (c *Client) handleSettlement(s *session, settlement *apiv1.Settlement) erro
 		}
 		*slot = certificate
 	}
-	outputs := settlement.GetOutputs()
-	for _, encoded := range settlement.GetReceipts() {
-		parsed, err := format.ParseReceipt(encoded)
-		if err == nil && parsed.HasOutputs() {
-			var own []byte
-			if len(outputs) > 0 {
-				own, outputs = outputs[0], outputs[1:]
-			}
-			err = parsed.Attach(own)
+	outputs, sharedSteps := settlement.GetOutputs(), settlement.GetSharedSteps()
+	for i, encoded := range settlement.GetReceipts() {
+		shared := 0
+		if i < len(sharedSteps) {
+			shared = int(sharedSteps[i])
 		}
+		parsed, err := s.decoder.Parse(encoded, shared)
 		if err != nil {
 			return unverifiable("receipt: %w", err)
 		}
 		receipt, err := c.verifier.receipt(*slot, parsed, &s.trail)
 		if err != nil {
 			return err
+		}
+		if receipt.HasOutputs() { // They come last, or the path's check would hash them again.
+			var own []byte
+			if len(outputs) > 0 {
+				own, outputs = outputs[0], outputs[1:]
+			}
+			if err := receipt.Attach(own); err != nil {
+				return unverifiable("receipt: %w", err)
+			}
 		}
 		g := c.begin(receipt.ID)
 		for f := g.shard.flights[receipt.ID]; f != nil; f = f.twin {

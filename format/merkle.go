@@ -91,8 +91,18 @@ func appendPath(b []byte, path []Sibling) []byte {
 	return b
 }
 
-func readPath(r *codec.Reader, limit int) []Sibling {
-	return codec.List(r, limit, 1+len(Hash{}), "path", func(r *codec.Reader) Sibling {
-		return Sibling{Left: r.Int(1, "side") == 1, Hash: readHash(r)}
-	})
+func readPath(r *codec.Reader, limit int) []Sibling { return readPathBefore(r, limit, nil) }
+
+// readPathBefore reads the first steps of a path, and returns the whole.
+func readPathBefore(r *codec.Reader, limit int, rest []Sibling) []Sibling {
+	own := r.Count(limit-len(rest), 1+len(Hash{}), "path")
+	if own+len(rest) == 0 {
+		return nil
+	}
+	path := make([]Sibling, own+len(rest))
+	for i := range own {
+		path[i].Left, path[i].Hash = r.Int(1, "side") == 1, readHash(r)
+	}
+	copy(path[own:], rest)
+	return path
 }

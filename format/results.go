@@ -118,12 +118,29 @@ type ReceiptEncoder struct {
 	last Results // the last that had several segments
 	top  tree    // over those
 	path []Sibling
+
+	previous []Sibling // the whole path of the last receipt that was shortened
 }
 
 // Append appends to b the encoding of what [Results.Receipt] would return.
 func (e *ReceiptEncoder) Append(b []byte, rs Results, height Height, part Part, segment, index int) []byte {
 	return e.receipt(rs, height, part, segment, index).Append(b)
 }
+
+// AppendShortened is Append, but leaves out the steps that the path ends with if the last one did too, and says how many those are.
+// Neighbours differ in about two steps of fifteen. A [ReceiptDecoder] puts the rest back.
+func (e *ReceiptEncoder) AppendShortened(b []byte, rs Results, height Height, part Part, segment, index int) (_ []byte, shared int) {
+	r := e.receipt(rs, height, part, segment, index)
+	own, before := len(r.Path), len(e.previous)
+	for ; own > 0 && before > 0 && r.Path[own-1] == e.previous[before-1]; own, before = own-1, before-1 {
+		shared++
+	}
+	e.path, e.previous, r.Path = e.previous, r.Path, r.Path[:own]
+	return r.Append(b), shared
+}
+
+// Restart makes the next receipt whole, since its reader will not know the last.
+func (e *ReceiptEncoder) Restart() { e.previous = e.previous[:0] }
 
 // receipt returns one whose path the next call overwrites.
 func (e *ReceiptEncoder) receipt(rs Results, height Height, part Part, segment, index int) Receipt {
@@ -308,13 +325,31 @@ func (r Receipt) Append(b []byte) []byte {
 }
 
 // ParseReceipt decodes a receipt.
-func ParseReceipt(b []byte) (Receipt, error) {
+func ParseReceipt(b []byte) (Receipt, error) { return parseReceipt(b, nil) }
+
+// parseReceipt decodes a receipt whose path goes on with some steps that its encoding lacks.
+func parseReceipt(b []byte, shared []Sibling) (Receipt, error) {
 	return codec.Parse(b, func(r *codec.Reader) Receipt {
 		result, height, part, at := readResult(r), Height(r.Uint()), Part(r.Byte()), readPosition(r)
-		path := readPath(r, maxPath)
+		path := readPathBefore(r, maxPath, shared)
 		return Receipt{
 			ID: result.ID, Outcome: result.Outcome,
 			Height: height, Part: part, Ordered: at.Ordered, Index: at.Index, Path: path,
 		}
 	})
+}
+
+// A ReceiptDecoder decodes what [ReceiptEncoder.AppendShortened] has encoded, in the same order. The zero value is ready.
+type ReceiptDecoder struct {
+	previous []Sibling // a copy, since whoever gets a receipt may change it
+}
+
+// Parse decodes a receipt that shares so many steps with the last.
+func (d *ReceiptDecoder) Parse(b []byte, shared int) (Receipt, error) {
+	if shared > len(d.previous) {
+		return Receipt{}, fmt.Errorf("%w: a receipt shares %d steps with a path of %d", ErrMalformed, shared, len(d.previous))
+	}
+	r, err := parseReceipt(b, d.previous[len(d.previous)-shared:])
+	d.previous = append(d.previous[:0], r.Path...)
+	return r, err
 }

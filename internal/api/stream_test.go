@@ -272,11 +272,11 @@ func TestFloodIsRefusedWhileTheLaneIsStuck(t *testing.T) {
 	node.Set(apitest.Health{Hang: hang, Lose: true, Trust: true})
 	batch := slices.Repeat([][]byte{chain.Sign(0, 5, sink).Bytes}, 1024)
 	s := openStream(t, chain, node)
-	const batches = 20
+	const batches, room = 68, 64
 	for range batches {
 		s.send(batch...)
 	}
-	s.until(func() bool { return len(s.refused) == (batches-16)*len(batch) })
+	s.until(func() bool { return len(s.refused) == (batches-room)*len(batch) })
 	if s.answered != 0 || s.refused[batches*1024-1] != apiv1.ErrorCode_ERROR_CODE_OVERLOADED {
 		t.Errorf("answered %d, and refused the last with %v", s.answered, s.refused[batches*1024-1])
 	}

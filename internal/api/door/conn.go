@@ -47,6 +47,7 @@ type conn struct {
 	owed    atomic.Int64           // costs that are too small to be worth paying yet
 	framed  atomic.Bool            // the client has sent the whole preface of HTTP/2
 	leave   atomic.Pointer[func()] // gives back the places of HTTP/1.1
+	wide    atomic.Bool            // see [Widen]
 	changed wait.Bell              // Read may be able to go on
 
 	certificate []byte // the client's, if any; set before the first request
@@ -198,6 +199,9 @@ func (c *conn) readFrames(b []byte) (int, error) {
 
 // nextFrame reads a frame's header, and returns when net/http may have that frame.
 func (c *conn) nextFrame() error {
+	if c.wide.Load() && c.ahead.Size() < wideAheadBytes {
+		c.ahead = bufio.NewReaderSize(c.ahead, wideAheadBytes)
+	}
 	h := &c.header
 	if _, err := io.ReadFull(c.ahead, h[:]); err != nil {
 		return err
@@ -229,7 +233,7 @@ func (c *conn) nextFrame() error {
 func (c *conn) hasRoom() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.newest == 0 && c.window >= ReceiveWindow-maxUnreadBytes && c.unanswered < maxUnanswered
+	return c.newest == 0 && c.window >= ReceiveWindow-c.mostUnread() && c.unanswered < maxUnanswered
 }
 
 // open gives a stream a place, unless it has one and these headers are its trailers.

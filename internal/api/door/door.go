@@ -6,10 +6,10 @@
 //
 //  1. at most [MaxCalls] requests exist at once;
 //  2. reading them, and answering the simplest, takes a core or two, which hosts share equally;
-//  3. no connection has more than [maxUnreadBytes] of bodies that await their handlers,
-//     or more than a few answers to control frames that await the socket.
+//  3. no connection has more than [maxUnreadBytes] of bodies that await their handlers, but for
+//     [maxWide] that carry bulk, or more than a few answers to control frames that await the socket.
 //
-// Connections that are known to be members' have the first two bounds once more, to themselves.
+// Connections that are known to be members' have the numbers of calls and of wide connections, and the time, once more to themselves.
 //
 // It follows HTTP/2 by the nine bytes that begin each frame, and changes nothing.
 package door
@@ -73,11 +73,12 @@ type listener struct {
 // A room is a pool of places and a rate, which hosts share.
 type room struct {
 	calls *fair.Pool
+	wide  *widePlaces
 	work  *fair.Rate[string] // by host
 }
 
 func newRoom() room {
-	return room{fair.NewPool(MaxCalls, MaxCalls), fair.NewRate[string](costPerSecond, costBurst)}
+	return room{fair.NewPool(MaxCalls, MaxCalls), &widePlaces{byPayer: map[string]int{}}, fair.NewRate[string](costPerSecond, costBurst)}
 }
 
 // A payer is a host or a member, in its room.

@@ -841,7 +841,11 @@ type Settlement struct {
 	// Canonical receipts.
 	Receipts [][]byte `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// Canonical outputs: one for each of those receipts that has any, in order.
-	Outputs       [][]byte `protobuf:"bytes,4,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	Outputs [][]byte `protobuf:"bytes,4,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	// Empty unless the stream was opened with the header Megablock-Shared-Paths.
+	// It then has one byte for each receipt: how many steps are missing at the end
+	// of its path, because the path of the receipt before it ends with them too.
+	SharedSteps   []byte `protobuf:"bytes,5,opt,name=shared_steps,json=sharedSteps,proto3" json:"shared_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +904,13 @@ func (x *Settlement) GetReceipts() [][]byte {
 func (x *Settlement) GetOutputs() [][]byte {
 	if x != nil {
 		return x.Outputs
+	}
+	return nil
+}
+
+func (x *Settlement) GetSharedSteps() []byte {
+	if x != nil {
+		return x.SharedSteps
 	}
 	return nil
 }
@@ -2884,13 +2895,14 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x0flapse_signature\x18\a \x01(\fR\x0elapseSignature\"T\n" +
 	"\aRefusal\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.megablock.api.v1.ErrorR\x05error\x12\x1a\n" +
-	"\bordinals\x18\x02 \x03(\x04R\bordinals\"|\n" +
+	"\bordinals\x18\x02 \x03(\x04R\bordinals\"\x9f\x01\n" +
 	"\n" +
 	"Settlement\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x1a\n" +
 	"\breceipts\x18\x03 \x03(\fR\breceipts\x12\x18\n" +
-	"\aoutputs\x18\x04 \x03(\fR\aoutputs\"\xa1\x01\n" +
+	"\aoutputs\x18\x04 \x03(\fR\aoutputs\x12!\n" +
+	"\fshared_steps\x18\x05 \x01(\fR\vsharedSteps\"\xa1\x01\n" +
 	"\x12GetReceiptsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x1d\n" +
 	"\n" +
