@@ -274,14 +274,14 @@ func (g *guard) review(f *flight) {
 		}
 	case onTime, dropped, stranded, slow:
 	}
-	if p.admitted && !p.dropped && !f.sampled && p.age >= spread+p.trip {
+	if p.admitted && !p.dropped && !p.crowded && !f.sampled && p.age >= spread+p.trip {
 		f.sampled = true
 		g.router.nominate(f.endpoint, f.id)
 	}
 	if why != onTime && g.hedge(f, why) {
 		return
 	}
-	g.remind(f, reviewAfter(p.age))
+	g.remind(f, p.nextReview())
 }
 
 func (g *guard) prospect(f *flight) prospect {
@@ -292,6 +292,7 @@ func (g *guard) prospect(f *flight) prospect {
 		heights: g.Height() - f.sentAt, blockInterval: g.interval(),
 	}
 	p.flowing = p.age >= defaultAfter && g.hedger.isFlowing(g.now)
+	p.crowded = g.crowds.has(f.footprint, g.now) && g.hedger.isSlow(f.footprint, p.blockInterval, g.now)
 	// Other refusals are about one node, and the next may have room at once.
 	if refusal, ok := errors.AsType[*Error](f.lastErr); ok && f.session == nil && refusal.Backlog {
 		p.backlog, p.retryAfter = true, refusal.RetryAfter
@@ -378,6 +379,7 @@ func (g *guard) refuse(sent sending, s *session, refusal *Error) {
 		g.setBack(f, refusal)
 		if refusal.Backlog {
 			g.backoff.refuse(f.footprint, g.now)
+			g.crowds.refuse(g.router, f.footprint, s.link.index, g.now)
 		} else if refusal.Code == apiv1.ErrorCode_ERROR_CODE_OVERLOADED {
 			g.charge(f) // other refusals may be the same everywhere
 		}

@@ -27,6 +27,7 @@ type prospect struct {
 	heights           format.Height // verified since it was sent
 	blockInterval     time.Duration
 	flowing           bool // other submissions have lately settled
+	crowded           bool // the network refuses others like it, and keeps all that it admits waiting: see [crowds]
 }
 
 // A verdict says what is the matter with an attempt.
@@ -48,8 +49,10 @@ const (
 // judge returns the verdict on an attempt. An admitted one times out only while heights
 // commit, so that a network without a quorum is not sent everything again and again. Nor does it while
 // others settle: it is then in a backlog, which copies would feed, or it is overtaken and gets a hedge.
+//
+// In a crowd, one that has no answer yet mostly waits behind the client's own, and lanes overtake each other by seconds.
 func (p prospect) judge() verdict {
-	held := p.admitted && !p.dropped
+	held := (p.admitted || p.crowded) && !p.dropped
 	queued := held && p.flowing && p.tries < maxHedgedTries && p.age < idleAfter
 	switch {
 	case p.dropped && p.age < max(pauseAfter(p.tries), min(p.retryAfter, doubled(spread, p.tries))):
@@ -60,6 +63,8 @@ func (p prospect) judge() verdict {
 		return timedOut
 	case p.dropped:
 		return dropped
+	case p.crowded && !p.failing && p.overtakenFor < defaultAfter:
+		return onTime
 	case p.lost,
 		!p.admitted && p.age >= spread+2*p.trip,
 		// One height later is no fault, since a liar can have any lane wait for a quorum to hold it. A receipt
@@ -72,6 +77,14 @@ func (p prospect) judge() verdict {
 		return slow
 	}
 	return onTime
+}
+
+// nextReview returns when to look at the attempt again. A crowd has so many that the looks would keep the client from its receipts.
+func (p prospect) nextReview() time.Duration {
+	if p.crowded && !p.dropped {
+		return min(max(p.age, spread), guessAfter)
+	}
+	return reviewAfter(p.age)
 }
 
 const (

@@ -52,6 +52,7 @@ const (
 	restricted          // passes on through a lane that the others take a second late
 	withholding         // sends its batches to more or fewer nodes in each act
 	slandering          // serves well, and lies only as a witness
+	crying              // refuses all, and says that the network is full
 )
 
 type modelNode struct {
@@ -124,6 +125,9 @@ type model struct {
 	// surges makes every other transaction a bundle, of which all nodes refuse four in five.
 	surges    bool
 	surgeCode apiv1.ErrorCode
+	// crowd makes all nodes refuse every other submission for a backlog, leave their streams unread for
+	// 600 ms in every 800, and differ by up to 1.5 s in how long their lanes wait.
+	crowd bool
 	// doubt is how much later the honest nodes' lanes are cut, as liars can bring about.
 	doubt time.Duration
 	rand  *rand.Rand
@@ -131,6 +135,7 @@ type model struct {
 	mu        sync.Mutex // guards the rest against the nodes that are being probed
 	ordered   map[format.ID]format.Height
 	sightings map[format.ID]sighting
+	copies    int // that were admitted although a sound lane had their transaction
 }
 
 // newModel returns a warm client in the first of four regions.
@@ -252,7 +257,7 @@ func (m *model) admit(n *modelNode) {
 	s.link.mu.Lock()
 	answered, unanswered := s.answered, slices.Clone(s.unanswered)
 	s.link.mu.Unlock()
-	if c == paused || len(unanswered) == 0 {
+	if c == paused || len(unanswered) == 0 || m.crowd && time.Now().UnixMilli()%800 < 600 {
 		return
 	}
 	s.nextBatch()
@@ -275,8 +280,12 @@ func (m *model) refusal(c conduct, id format.ID) *apiv1.Error {
 		return &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_OVERLOADED}
 	case c == backlogged:
 		return &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_BACKLOG}
+	case c == crying:
+		return &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_OVERLOADED, Backlog: true}
 	case c == stalling:
 		return &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_BACKLOG, RetryAfterMs: 3_600_000}
+	case m.crowd && m.rand.IntN(2) > 0:
+		return &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_OVERLOADED, RetryAfterMs: 250, Backlog: true}
 	case m.surges && id[len(id)-1]%2 == 1 && m.rand.IntN(5) > 0:
 		return &apiv1.Error{Code: m.surgeCode, RetryAfterMs: 5000, Backlog: true}
 	}
@@ -290,6 +299,12 @@ func (m *model) take(n *modelNode, c conduct, id format.ID) {
 	seen, arrived := m.sightings[id], time.Now().Add(n.trip)
 	if c == honest {
 		arrived = arrived.Add(m.doubt)
+	}
+	if m.crowd {
+		arrived = arrived.Add(time.Duration(1+n.session.link.index%4) * 500 * time.Millisecond)
+	}
+	if !seen.spread.IsZero() {
+		m.copies++
 	}
 	seen.byFaulty = seen.byFaulty || c != honest
 	act := time.Now().UnixNano() / int64(modelAct)
