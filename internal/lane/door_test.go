@@ -10,12 +10,39 @@ import (
 	"tidewater.example/megablock/internal/lane/share"
 )
 
+// slowDown gives a validator the door of one that can carry so many transactions a second.
+func (l *Lanes) slowDown(speed int) {
+	l.atDoor.Lock()
+	defer l.atDoor.Unlock()
+	l.door = share.NewDoor(speed*txWeight, l.book.Newest())
+}
+
+func TestAnOverloadedDoorAdmitsNoCopyOfWhatAnotherLaneHolds(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		l, txs := s.Lanes, newTxsFor(s.genesisHash, 4)
+		own, calm, held, fresh := txs[0], txs[1], txs[2], txs[3]
+		s.deliver(1, own, calm, held)
+		if err := errors.Join(l.Submit(t.Context(), []*format.Tx{own, calm})...); err != nil {
+			t.Fatalf("a door with room refuses a copy, which may be the way round a faulty lane: %v", err)
+		}
+		l.slowDown(1)
+		_, leave := l.Enter("", slices.Repeat([][]byte{fresh.Bytes}, 100))
+		leave()
+		verdicts := l.Submit(t.Context(), []*format.Tx{own, held, fresh})
+		if _, full := errors.AsType[*ShareError](verdicts[1]); !full || verdicts[0] != nil || verdicts[2] != nil {
+			t.Errorf("its own, another lane's and a new one are told %v", verdicts)
+		}
+		time.Sleep(5 * time.Second)
+		if err := l.Submit(t.Context(), []*format.Tx{held})[0]; err != nil {
+			t.Errorf("after the overload a copy is told %v", err)
+		}
+	})
+}
+
 func TestAFollowersSubmissionsPassTheDoor(t *testing.T) {
 	n := newNetwork(t, 1, 1, 0)
 	validator, follower := n.nodes[0], n.nodes[1]
-	validator.mu.Lock()
-	validator.door = share.NewDoor(100*txWeight, validator.book.Newest())
-	validator.mu.Unlock()
+	validator.slowDown(100)
 	txs, refused := n.newTxs(100), 0
 	for i, verdict := range follower.Submit(t.Context(), txs) {
 		_, full := errors.AsType[*ShareError](verdict)
@@ -32,12 +59,8 @@ func TestAFollowersSubmissionsPassTheDoor(t *testing.T) {
 }
 
 func BenchmarkRefusal(b *testing.B) {
-	g := testGenesis(4, time.Second)
-	n := newNetwork(b, 1, 0, 0)
-	l := n.nodes[0]
-	l.mu.Lock()
-	l.door = share.NewDoor(txWeight, g.Charter())
-	l.mu.Unlock()
+	l := newNetwork(b, 1, 0, 0).nodes[0]
+	l.slowDown(1)
 	encoded := slices.Repeat([][]byte{signAs(format.Hash{}, 1).Bytes}, 256)
 	for b.Loop() {
 		_, leave := l.Enter("", encoded)

@@ -72,6 +72,8 @@ func (d *drain) bound(now time.Time) int {
 // followDrain is told what a height has ordered: all of it, and what was in the lanes. The caller holds l.mu.
 func (l *Lanes) followDrain(held []*held, all []*format.Batch, now time.Time) {
 	l.drain.note(weighHeld(held), doorWeightOf(all), l.pool.others(noLane), now)
+	l.atDoor.Lock()
+	defer l.atDoor.Unlock()
 	l.door.SetChainRate(l.drain.bound(now))
 }
 

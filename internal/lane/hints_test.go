@@ -110,11 +110,11 @@ func TestALinkCarriesHintsOnlyIfItHasRoom(t *testing.T) {
 
 func TestHintsAreMadeAndSentOnlyForValidatorsThatWantThem(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
-		for _, variant := range []signature.Variant{signature.Library, signature.AVX2, signature.IFMA} {
-			s.source.variant = variant // Nothing is checked with it.
+		for _, declines := range []bool{true, false} {
+			s.source.declinesHints = declines
 			said := parseProbeReply(must.Get(s.source.answerReminder(t.Context(), 1, encodeReminder(nil))))
-			if said != (probeReply{declinesHints: variant == signature.IFMA}) {
-				t.Errorf("with %v it says %+v", variant, said)
+			if said != (probeReply{declinesHints: declines}) {
+				t.Errorf("with declining set to %t it says %+v", declines, said)
 			}
 		}
 		l := s.source

@@ -183,6 +183,12 @@ func (in *intake) admit(txs []*format.Tx, faults []error, mayHandOff bool, hints
 	return added
 }
 
+// has reports whether a transaction has been admitted here, and is not yet ordered.
+func (in *intake) has(id format.ID) bool {
+	_, admitted := in.inFlight[id]
+	return admitted
+}
+
 // adopt admits transactions that are checked already, to our own lane.
 func (in *intake) adopt(txs []*format.Tx) (added []*format.Tx) {
 	in.checking += weighAll(txs)

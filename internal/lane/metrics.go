@@ -13,7 +13,7 @@ type metrics struct {
 	handedOff, signatures         prometheus.Counter
 	invalid, overCredit, resent   prometheus.Counter
 	fetchedBytes, servedBytes     prometheus.Counter
-	overShare                     prometheus.Counter
+	overShare, copies             prometheus.Counter
 	speed, capacity               prometheus.Gauge
 	unordered, tardy              prometheus.Gauge
 	verifierFaults                prometheus.Counter
@@ -33,6 +33,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		admitted:       verdicts.WithLabelValues("admitted"),
 		overloaded:     verdicts.WithLabelValues("overloaded"),
 		overShare:      verdicts.WithLabelValues("over_share"),
+		copies:         verdicts.WithLabelValues("copy"),
 		refused:        verdicts.WithLabelValues("refused"),
 		handedOff:      counter("handed_off_total", "Transactions handed to other lanes."),
 		rescued:        counter("rescued_total", "Transactions copied to our lane from behind a flood in another."),

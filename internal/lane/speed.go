@@ -134,7 +134,9 @@ func (l *Lanes) measure() {
 func (l *Lanes) applySpeed() {
 	speed := min(l.speedometer.speed(), 2*l.capacity)
 	l.pool.speed = speed * txWeight
+	l.atDoor.Lock()
 	l.door.SetSpeed(l.pool.speed)
+	l.atDoor.Unlock()
 	l.metrics.speed.Set(float64(speed))
 	l.metrics.capacity.Set(float64(l.capacity))
 }

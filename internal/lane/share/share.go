@@ -43,6 +43,8 @@ const (
 	uncheckedPart = 1.0 / 8
 	// reservePart is what light payers may add to an application that is being refused.
 	reservePart = 1.0 / 4
+	// refusedPart is how much the door must have refused, beside what it has admitted, to count as refusing.
+	refusedPart = 1.0 / 64
 	// forgedPart is the part of its speed at which a node checks one source's forgeries for one application.
 	// It is generous, since a source may be a gateway that checks nothing.
 	forgedPart = 1.0 / 16
@@ -210,6 +212,15 @@ func (d *Door) Proven(sender format.Address, legs []format.Leg, weight int, now 
 	d.payers[d.slot(app, sender)].proven.add(w, now)
 }
 
+// isRefused reports whether the door has lately turned away more than a stray few.
+func (u *usage) isRefused() bool { return u.refused > refusedPart*u.here }
+
+// IsRefusingAny reports whether any application is being refused.
+func (d *Door) IsRefusingAny(now time.Time) bool {
+	d.fade(now)
+	return slices.ContainsFunc(d.apps[:], func(u usage) bool { return u.isRefused() })
+}
+
 func outweighs(own, others float64) bool { return own > others && others >= forgotten }
 
 // Lanes is what waits to be ordered.
@@ -296,6 +307,12 @@ func (g *Group) Enter(sender format.Address, legs []format.Leg, weight int) (ful
 	g.unchecked += weight
 	g.entered = append(g.entered, entry{apps, uint16(app), slot, int32(weight)})
 	return "", true
+}
+
+// IsOverloaded reports whether a transaction's application, which it names, is being refused although it has the long queue.
+func (g *Group) IsOverloaded(legs []format.Leg) (name string, overloaded bool) {
+	app := g.busiest(g.among(legs))
+	return g.charter.Tenant(format.Part(app)).Name, g.apps[app].isRefused() && !g.isDominant(app)
 }
 
 func (g *Group) forgedFor(app int) *tally { return &g.forged[(g.source+uint64(app))%payerSlots] }

@@ -18,17 +18,7 @@ const selfTestClaims = 160
 // selfTest fails unless a group accepts right signatures, and refuses each kind of wrong one among them. It asks the group itself,
 // since a [Verifier] would hide false rejections. So a processor, hypervisor or compiler that runs the assembly wrongly shows at the start.
 func selfTest(g group) error {
-	right := make([]format.Claim, selfTestClaims)
-	for i := range right {
-		torsion := curve.EIGHT_TORSION
-		right[i] = signWith(uint64(i+1), uint64(i%9), torsion[i%8], torsion[i/8%8], make([]byte, 3*i))
-	}
-	made := make([]Hint, len(right))
-	g.Decode(nil, right, nil, made)
-	hints := make([]*Hint, len(made))
-	for i := range made {
-		hints[i] = &made[i]
-	}
+	right, hints := rightClaims(g)
 	holds := func(claims []format.Claim, hints []*Hint) bool {
 		usable := g.Decode(nil, claims, hints, nil)
 		return len(usable) == len(claims) && g.Hold(usable)
@@ -47,6 +37,22 @@ func selfTest(g group) error {
 		}
 	}
 	return nil
+}
+
+// rightClaims returns [selfTestClaims] claims that hold, and the hints that a group makes of them.
+func rightClaims(g group) ([]format.Claim, []*Hint) {
+	right := make([]format.Claim, selfTestClaims)
+	for i := range right {
+		torsion := curve.EIGHT_TORSION
+		right[i] = signWith(uint64(i+1), uint64(i%9), torsion[i%8], torsion[i/8%8], make([]byte, 3*i))
+	}
+	made := make([]Hint, len(right))
+	g.Decode(nil, right, nil, made)
+	hints := make([]*Hint, len(made))
+	for i := range made {
+		hints[i] = &made[i]
+	}
+	return right, hints
 }
 
 var spoilers = []struct {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewater.example/megablock/internal/lane/signature/vector"
 )
@@ -41,8 +42,29 @@ func Choose(most Variant) (_ Variant, failures error) {
 	return Library, failures
 }
 
-// GainsByHints reports whether hints save more than their bytes cost. With IFMA they save too little.
-func (v Variant) GainsByHints() bool { return v != IFMA }
+// cheapRoot is the time of a square root below which hints are not worth their bytes. With IFMA, AMD's Zen 5
+// takes about half as long, and Intel's Xeons take half as long again.
+const cheapRoot = 400 * time.Nanosecond
+
+// GainsByHints reports whether hints save this processor more than their bytes cost. It measures that, in about 20 ms.
+func (v Variant) GainsByHints() bool {
+	if v != IFMA {
+		return true
+	}
+	g := v.newGroup()
+	claims, hints := rightClaims(g)
+	quickest := func(hints []*Hint) time.Duration {
+		least := time.Hour
+		for range 20 { // The quickest leaves out what else is running.
+			began := time.Now()
+			g.Decode(nil, claims, hints, nil)
+			least = min(least, time.Since(began))
+		}
+		return least
+	}
+	// Each claim has an R and a key of its own.
+	return quickest(nil)-quickest(hints) > 2*selfTestClaims*cheapRoot
+}
 
 func (v Variant) newGroup() group {
 	if v == Library {
