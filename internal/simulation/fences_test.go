@@ -37,7 +37,7 @@ func (a *auditor) fences(height format.Height, commit *types.Commit) certificate
 // mostly comes later still, which would hide a wrong bound from the lemma about restored records.
 func (l *life) checkRequest(message []byte) {
 	request, reach := must.Get(wire.ParseFenceRequest(message)), l.ghost.unchecked
-	if request.Mark == 0 && request.Above <= reach.Height && l.honest() && l.ctx.Err() == nil {
+	if request.Mark%2 == 0 && request.Above <= reach.Height && l.honest() && l.ctx.Err() == nil {
 		l.complain("lemma: %v could have signed a %v, and asks for a fence above height %d", l.node, reach, request.Above)
 	}
 }

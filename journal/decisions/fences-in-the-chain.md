@@ -36,7 +36,9 @@
 - **A running machine took its twin's fence for a reboot.** `TestTwinsAreNoticed` failed so. The original recovered unattended at the very height from which the twin was free to sign, and never said that its key ran twice.
   The twin saw its votes, sat out, and got another fence, four times in three seconds. Such a record now counts as lost, and a run that is ousted twice stays silent.
   To stay silent at once would strand a fail-back that a laggard and a liar had made current below the spare's fence.
-  A machine that still owes its fence cannot tell a twin's from one of its own earlier runs, so it notices a twin only by its votes, as before.
+- **Three ways around that remained,** each staged in `twin_test.go`. A machine that was shown the twin's stint before its fence counted that as a reboot, recovered, and took the twin's fence for its own. One that owed its fence did the same. And two that waited shared one fence.
+  Now a later stint from a peer that had answered without it loses the record, a key that owes its fence goes on greeting, and a fence that is waited for has a mark too. That leaves 122 marks of each kind, where a recovery had 243.
+  Two machines that wait at once keep raising their stints above each other's, and may both stay silent until one is stopped.
 - **A machine with a validator's next keys silenced the one with its present keys.** Peers admit the next keys from their announcement, so such a machine without a memo got a fence for the slot at once.
   `TestAKeyThatIsYetToStartDoesNotVouchToItself` hung so, once it ran with fences. Such a key now asks for a fence at the last height of the former, which that never signs above.
 
@@ -45,7 +47,7 @@
 - **An owed fence, and peers that are wiped and recovered at that very height.** The first machine, those peers and the faulty are then over half of the power, which no recovery tolerates. `spec/stints.pml` shows it with `FORGETFUL`.
   Hearsay covered a part of this. It was not kept for that, since the peers' own recoveries are unsafe there anyway.
 - **An owed fence after `--gone`.** The limit is narrower than it was: once the chain has the fence, no witness is needed.
-- **An owed fence, a spare whose clock is behind the first machine's boot, and no peer left that has met that machine.** The spare's stint is then the lower. Likewise, one in 243 such spares has the first machine's mark. Neither was staged.
+- **An owed fence, a spare whose clock is behind the first machine's boot, and no peer left that has met that machine.** The spare's stint is then the lower. Likewise, one in 122 such spares has the first machine's mark. Neither was staged.
 
 ## Before format 4
 
@@ -58,7 +60,7 @@ A precommit takes at most 111 of those and a fence 13, which `TestACertificateHa
 Three things meet an earlier release:
 
 - **A key that moved before the upgrade** has no fence. So a memo of an earlier release owes one, and the machine that was left behind finds a mark that is not its own.
-  Until that fence is decided, and for one pair of machines in 243, only stints guard such a key. If the operator fails back during the upgrade, the spare never runs this release, so the changelog says to remove `signer/` then.
+  Until that fence is decided, and for one pair of machines in 122, only stints guard such a key. If the operator fails back during the upgrade, the spare never runs this release, so the changelog says to remove `signer/` then.
 - **A block on which the earlier release had locked** has no fences, whatever its precommits say. So fences are checked only in a block without a polka, like the draw.
 - **The last precommits of format 3** use the same digits for something else, and can give the first new header a fence that nobody asked for. At worst one validator's start counts as a reboot.
 

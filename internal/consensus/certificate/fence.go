@@ -14,9 +14,20 @@ import (
 type Fence struct {
 	Validator int // its slot
 	Height    format.Height
-	// Mark is zero if the key has waited for this fence. If it was already signing, after
-	// a recovery, the mark lets its machine tell the fence from another machine's.
+	// Mark lets the machine that asked for the fence tell it from another machine's.
 	Mark int
+}
+
+// WasOwed reports whether the key was already signing when it asked, as after a recovery. Otherwise it has waited for the fence.
+func (f Fence) WasOwed() bool { return f.Mark%2 == 1 }
+
+// MarkOf returns the [Fence.Mark] of a machine's stint.
+func MarkOf(stint uint64, owed bool) int {
+	mark := int(stint%((MaxFenceMark+1)/2)) * 2
+	if owed {
+		mark++
+	}
+	return mark
 }
 
 // MaxFenceMark bounds [Fence.Mark], so that there are under a million pairs of a slot and a mark.

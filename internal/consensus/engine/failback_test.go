@@ -142,9 +142,7 @@ func TestAFailBackIsNoticedAlthoughNoPeerRemembersTheSpare(t *testing.T) {
 // inRecoveredArena has a key recover, and keeps its requests for a fence from all of its three peers.
 func inRecoveredArena(t *testing.T, test func(t *testing.T, a *arena, recovered *seat)) {
 	inFencedArena(t, movedKey, func(t *testing.T, a *arena, s *seat) {
-		a.mu.Lock()
-		a.mute = func(from int, topic mesh.Topic) bool { return from == movedKey && topic == wire.FenceTopic }
-		a.mu.Unlock()
+		a.muteRequests()
 		a.stop(movedKey, 3)
 		check(t, signer.Recover(s.fs, "signer", nil))
 		if a.start(movedKey, 3); !a.within(time.Minute, func() bool { return s.Status().Voting }) || !a.advancesWithin(time.Minute) || s.voter.owed.Load() == 0 {
@@ -175,9 +173,7 @@ func TestAKeyThatOwesItsFenceSignsOnlyWhileItsPeersKnowOfIt(t *testing.T) {
 func TestAValidatorThatWasNamedAsGoneDoesNotPauseARecoveredKey(t *testing.T) {
 	t.Parallel()
 	inFencedArena(t, movedKey, func(t *testing.T, a *arena, s *seat) {
-		a.mu.Lock()
-		a.mute = func(from int, topic mesh.Topic) bool { return from == movedKey && topic == wire.FenceTopic }
-		a.mu.Unlock()
+		a.muteRequests()
 		a.stop(movedKey, forgetfulPeer)
 		check(t, signer.Recover(s.fs, "signer", []int{forgetfulPeer}))
 		a.start(movedKey)
@@ -194,7 +190,7 @@ func TestAValidatorThatWasNamedAsGoneDoesNotPauseARecoveredKey(t *testing.T) {
 func TestARecoveredKeyKnowsTheFenceThatItHadAskedToWaitFor(t *testing.T) {
 	t.Parallel()
 	inRecoveredArena(t, func(t *testing.T, a *arena, s *seat) {
-		before, request := s.voter.stint.get(), wire.FenceRequest{Above: s.Newest() + 1}
+		before, request := s.voter.stint.get(), wire.FenceRequest{Above: s.Newest() + 1, Mark: s.voter.waitingMark()}
 		for _, peer := range a.seats {
 			peer.voter.hearRequest(movedKey, request.Append(nil))
 		}

@@ -116,6 +116,10 @@ type fencing struct {
 // another machine behind, which only a fence would show. No recovery of it has relied on any peer.
 const owedSinceUpgrade = 1
 
+// isRecovered reports whether the key owes its fence for a recovery. It goes on greeting its peers meanwhile,
+// since they may lose its stint, and only they can show it another machine's.
+func (v *voter) isRecovered() bool { return v.owed.Load() > owedSinceUpgrade }
+
 func (v *voter) setFencing(f fencing) {
 	v.fencing = f
 	v.owed.Store(uint64(f.Owed))
@@ -135,7 +139,7 @@ func (v *voter) heedFence() error {
 		return nil
 	}
 	// A run may have asked to wait for a fence, and then have recovered.
-	own := f.Owed > 0 && (fence.Mark == markOf(v.notedStint.Number) || fence.Mark == 0 && v.notedStint != v.recalled)
+	own := f.Owed > 0 && fence.Mark == certificate.MarkOf(v.notedStint.Number, fence.WasOwed()) && (fence.WasOwed() || v.notedStint != v.recalled)
 	// The fence of a key that this one replaces says nothing of a machine that has yet to sign.
 	inherited := f == fencing{} && v.noted.Height == 0 && !v.isAnnounced(fence.Height)
 	if own || inherited {
@@ -153,14 +157,13 @@ func (v *voter) dropMemo() {
 	v.voidMemo(0)
 }
 
-// markOf returns the [certificate.Fence.Mark] of a recovery in some stint.
-func markOf(stint uint64) int { return 1 + int(stint%certificate.MaxFenceMark) }
+func (v *voter) waitingMark() int { return certificate.MarkOf(v.stint.get().Number, false) }
 
 // askForFence tells every validator, once in a [repairTick], which fence the key waits for or owes.
 func (v *voter) askForFence(wanted format.Height, now time.Time) {
-	e, request := v.engine, wire.FenceRequest{Above: wanted}
+	e, request := v.engine, wire.FenceRequest{Above: wanted, Mark: v.waitingMark()}
 	if wanted == 0 {
-		request = wire.FenceRequest{Above: v.fencing.Owed, Mark: markOf(v.notedStint.Number)}
+		request = wire.FenceRequest{Above: v.fencing.Owed, Mark: certificate.MarkOf(v.notedStint.Number, true)}
 	}
 	if request.Above == 0 || now.Sub(v.asked) < repairTick {
 		return
@@ -206,7 +209,7 @@ func (v *voter) remembers(validator int) bool {
 	}
 	kept, reliedOn := v.lastKeptBy(validator)
 	fence := v.engine.newestFences().Of(validator)
-	return !reliedOn || fence.Mark != 0 || fence.Height <= max(owed-rejoin.BlindHeights, kept)+1
+	return !reliedOn || fence.WasOwed() || fence.Height <= max(owed-rejoin.BlindHeights, kept)+1
 }
 
 // forgetful names the validators that may have lost the stint, if the rest are too few for every quorum to know of it.

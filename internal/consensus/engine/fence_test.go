@@ -51,7 +51,7 @@ func TestTheMemoOfAnEarlierReleaseGetsItsKeyAFence(t *testing.T) {
 		content := s.memo().Read()
 		earlier := content[:len(content)-binary.Size(fencing{})-binary.Size(reminder{}.Prevoted)]
 		check(t, s.memo().Write(earlier))
-		if a.start(upgraded); !a.decidesWithin(witnessPatience, s.Newest()+6, upgraded) || s.newestFences().Of(upgraded).Mark == 0 || s.voter.owed.Load() > 0 {
+		if a.start(upgraded); !a.decidesWithin(witnessPatience, s.Newest()+6, upgraded) || !s.newestFences().Of(upgraded).WasOwed() || s.voter.owed.Load() > 0 {
 			t.Fatalf("it says %q, and the chain has the fences %v", s.Status().Reason, s.newestFences())
 		}
 
@@ -181,7 +181,7 @@ func TestAnOperatorRecoversAKeyWhoseFenceAHaltKeepsBack(t *testing.T) {
 		}
 		a.stop(wiped)
 		check(t, signer.Recover(s.fs, "signer", []int{crashing}))
-		if a.start(wiped); !a.within(time.Minute, func() bool { return s.newestFences().Of(wiped).Mark > 0 }) || len(a.twice) > 0 {
+		if a.start(wiped); !a.within(time.Minute, func() bool { return s.newestFences().Of(wiped).WasOwed() }) || len(a.twice) > 0 {
 			t.Errorf("it says %q, or has signed %d times again", s.Status().Reason, len(a.twice))
 		}
 	})

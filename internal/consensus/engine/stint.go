@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 )
 
@@ -97,19 +98,21 @@ func (v *voter) count(validator int, named wire.Stint, tip format.Height, answer
 	}
 }
 
-// hearStints takes those that a peer shows, before its answer counts.
-func (v *voter) hearStints(shown []wire.Stint) {
+// hearStints takes those that a peer shows, before its answer counts. It reports whether they have voided the memo.
+func (v *voter) hearStints(shown []wire.Stint) (voided bool) {
 	e, o := v.engine, &v.stint
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, s := range shown {
 		signedBy := func(key format.Address) bool { return ed25519.Verify(key[:], s.SignBytes(e.chainID), s.Signature[:]) }
 		// A run that may yet recover must not share its mark with a machine that may still owe its fence.
-		alike := markOf(s.Number) == markOf(o.Number) && (v.signer.Record().Lost || v.doubts())
+		alike := certificate.MarkOf(s.Number, true) == certificate.MarkOf(o.Number, true) && (v.signer.Record().Lost || v.doubts())
 		if (s.Number > o.Since || alike) && s.Number != o.Number && slices.ContainsFunc(v.nodeKeys(), signedBy) {
 			v.voidMemo(s.Number)
+			voided = true
 		}
 	}
+	return voided
 }
 
 // voidMemo begins a stint above another machine's. The lock of [ownStint] is held.

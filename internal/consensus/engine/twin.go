@@ -1,11 +1,14 @@
 package engine
 
 import (
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/rejoin"
 	"tidewater.example/megablock/internal/consensus/signer"
 )
 
-// This file is for a machine that sees the chain record another's start of its key while it runs.
+// This file is for a machine that learns of another's start of its key while it runs, from the chain or from a peer.
 //
 // That is no fail-back, since nobody has stopped the other machine, which signs from the height above its fence.
 // To recover at that height, as after a reboot, would have both vote there. So the record counts as lost,
@@ -24,9 +27,22 @@ func (v *voter) heedTwin(fence certificate.Fence) {
 		return
 	}
 	if found, greeted := v.engine.found(); v.fencedIn == v.notedStint || greeted && fence.Height > found {
-		v.checkRecord(signer.Position{Height: fence.Height + 1})
-		if v.oustings++; v.oustings == maxOustings {
-			v.engine.log.Error(whyOusted)
-		}
+		v.oust(fence.Height + 1)
+	}
+}
+
+// heedTwinsStints takes those that a peer shows. A later one that it had not shown before belongs to a machine that has started since.
+func (v *voter) heedTwinsStints(validator int, shown []wire.Stint) {
+	e := v.engine
+	if v.secured.Load() && !v.signer.Record().Lost && e.greeting.hasAnswered(validator) && v.hearStints(shown) {
+		v.oust(e.Newest() + rejoin.BlindHeights)
+	}
+}
+
+// oust takes a height at which the other machine may come to sign, and this one has not.
+func (v *voter) oust(height format.Height) {
+	v.checkRecord(signer.Position{Height: height})
+	if v.oustings.Add(1) == maxOustings {
+		v.engine.log.Error(whyOusted)
 	}
 }

@@ -1,19 +1,25 @@
 package engine
 
 import (
+	"crypto/ed25519"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/mesh"
 )
 
 // fenceTwin has the chain record the start of another machine with the moved key, which signs from the height above.
 func (a *arena) fenceTwin() format.Height {
 	peer := a.seats[unmetPeer]
-	request := wire.FenceRequest{Above: peer.Newest() + 1}
+	request := wire.FenceRequest{Above: peer.Newest() + 1, Mark: certificate.MarkOf(a.seats[movedKey].voter.stint.get().Number+1, false)}
 	for i, s := range a.seats {
 		if i != movedKey {
 			s.voter.hearRequest(movedKey, request.Append(nil))
@@ -37,7 +43,7 @@ func TestARunningKeyThatSeesATwinsFenceSignsNothingBeforeItsOwn(t *testing.T) {
 		if !a.within(time.Minute, func() bool { return s.Status().LastSigned > twins }) {
 			t.Fatal(s.Status().Reason)
 		}
-		if own := s.newestFences().Of(movedKey); own.Height <= twins || own.Mark != 0 || s.voter.signer.Record().Abstain < own.Height {
+		if own := s.newestFences().Of(movedKey); own.Height <= twins || own.WasOwed() || s.voter.signer.Record().Abstain < own.Height {
 			t.Errorf("its twin signs above height %d, and it has signed at %d with the fence %+v", twins, s.Status().LastSigned, own)
 		}
 	})
@@ -59,6 +65,69 @@ func TestTwinsDoNotTakeAKeyFromEachOtherForEver(t *testing.T) {
 		a.stop(movedKey)
 		if a.start(movedKey); !a.within(time.Minute, signs) {
 			t.Errorf("after a restart it says %q", s.Status().Reason)
+		}
+	})
+}
+
+// greetAsTwin leaves the peers the stint of another machine that has just started with the moved key.
+func (a *arena) greetAsTwin() {
+	s := wire.Stint{Number: stintAfter(a.seats[movedKey].voter.stint.get().Number, time.Now()).Number}
+	copy(s.Signature[:], ed25519.Sign(certificatetest.Key(movedKey), s.SignBytes(a.roster.chainID)))
+	for i, peer := range a.seats {
+		if i != movedKey {
+			must.Get(peer.stints.exchange(a.t.Context(), movedKey, s))
+		}
+	}
+}
+
+// Its requests for a fence reach nobody, so it could only have recovered as after a reboot, or have taken the twin's fence for its own.
+func staysSilentBesideATwin(t *testing.T, a *arena, s *seat) {
+	a.greetAsTwin()
+	time.Sleep(time.Second)
+	twins := a.fenceTwin()
+	must.Get(s.Await(t.Context(), twins+20))
+	if status := s.Status(); status.LastSigned >= twins || !strings.Contains(status.Reason, "runs twice") {
+		t.Errorf("its twin signs above height %d, and it has signed at %d and says %q", twins, status.LastSigned, status.Reason)
+	}
+}
+
+func (a *arena) muteRequests() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.mute = func(from int, topic mesh.Topic) bool { return from == movedKey && topic == wire.FenceTopic }
+}
+
+func TestARunningKeyDoesNotTakeATwinsStartForAReboot(t *testing.T) {
+	t.Parallel()
+	inFencedArena(t, movedKey, func(t *testing.T, a *arena, s *seat) {
+		a.muteRequests()
+		g := s.greeting // It is to greet one peer again and again, as it does one that cannot vouch.
+		go a.within(2*time.Second, func() bool {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.peers[unmetPeer].vouched = false
+			return s.voter.signer.Record().Lost
+		})
+		staysSilentBesideATwin(t, a, s)
+	})
+}
+
+func TestAKeyThatOwesItsFenceNoticesATwin(t *testing.T) {
+	t.Parallel()
+	inRecoveredArena(t, staysSilentBesideATwin)
+}
+
+func TestTwoMachinesThatWaitDoNotShareAFence(t *testing.T) {
+	t.Parallel()
+	inFencedArena(t, movedKey, func(t *testing.T, a *arena, s *seat) {
+		a.muteRequests()
+		a.stop(movedKey)
+		s.fs = vfs.NewMem()
+		a.start(movedKey)
+		time.Sleep(time.Second)
+		twins := a.fenceTwin()
+		if must.Get(s.Await(t.Context(), twins+20)); s.Status().LastSigned > twins {
+			t.Errorf("it signs above its twin's fence at height %d", twins)
 		}
 	})
 }

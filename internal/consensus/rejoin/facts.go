@@ -46,8 +46,9 @@ type Facts struct {
 	// MayEndEra says that the open height is the last of its validators, and that enough of those have testified.
 	MayEndEra bool
 
-	// Fence is this validator's in the newest certificate.
+	// Fence is this validator's in the newest certificate. Mark is that of a fence for which this machine waits.
 	Fence certificate.Fence
+	Mark  int
 }
 
 // A Peer is what one validator, this one included, has said since the start.

@@ -126,7 +126,7 @@ func (m *Machine) sitOut(f *Facts, bounded bool, then Action) Step {
 	switch wanted := m.blindThrough + 1; {
 	case m.blindThrough == 0:
 		return Step{State: Asking}
-	case f.Fence.Height <= wanted || f.Fence.Mark != 0:
+	case f.Fence.Height <= wanted || f.Fence.Mark != f.Mark:
 		return Step{State: SittingOut, Wanted: max(wanted, f.Fence.Height)}
 	}
 	return Step{State: SittingOut, Action: then, Height: f.Newest, Fenced: true}
