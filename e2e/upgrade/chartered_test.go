@@ -81,6 +81,9 @@ func chainGoesOn(t *testing.T, release func() (string, error), unknownFormat uin
 	AwaitReady(n.Nodes...)
 	WantKVCount(n, "1", halt, archive)
 	add(14)
+	// Each key owes a fence after the upgrade. The former release must take a header that has one.
+	Await(t, "a fence", func() bool { return n.FenceOf(0).Height > 0 })
+	runWith(t, former, "block", "--home", string(n.Nodes[0].Home), "--timeout", Patience.String())
 	checkFormat3 := passFormat3(n)
 	n.Pass(rulesAdvice(n.Nodes[1]))
 	b.Pay(n.Client)
