@@ -7,6 +7,8 @@
  *
  * Validator 2 loses its record, and when it has recovered, validator 1 may. The answers come one at a time, and they
  * decide at which height a recovery begins. There must be no fork and no double signature at the upper height.
+ *
+ * With NEWCOMER, validator 0 has no vote at the lower height, so no recovery can draw it to the spending round.
  */
 #define AHEAD
 #ifndef ROUNDS
@@ -17,13 +19,19 @@
 #define ASKING 1 /* its record is lost */
 #define BELOW  2 /* it recovers at the lower height */
 byte stage[3];
+bit again[3];  /* Record.Again */
 bit opened[3]; /* it has the certificate of the lower height */
 
 #define isThere(me, r, step) (stage[me] == VOTING && (opened[me] || isFirst(r) && (step) == PREVOTE))
 #include "recovery.pml"
 
+#ifdef NEWCOMER
+#define isNew(j) ((j) == 0)
+#else
+#define isNew(j) false
+#endif
 #define ALL ((1 << HONEST) - 1)
-#define isWhole(j) (stage[j] == VOTING && !v[j].recovering)
+#define isWhole(j) (stage[j] == VOTING && !v[j].recovering && !again[j])
 #define unheard(me, peer) (!(v[me].heard >> (peer) & 1))
 
 /* Record.Opening */
@@ -38,7 +46,7 @@ inline open(me) {
 	opened[me] = 1;
 	v[me].heard = 1 << me; /* Answers count only for the open height. */
 #ifndef NO_SECOND_LOCK
-	when(stage[me] == BELOW, reached("a recovery goes on at the upper height"); v[me].recovering = true); /* Signer.Forgo */
+	when(stage[me] == BELOW || again[me], again[me] = 0; reached("a recovery goes on at the upper height"); v[me].recovering = true); /* Signer.Forgo */
 #endif
 	when(stage[me] == BELOW, stage[me] = VOTING);
 	when(stage[me] == VOTING && v[me].firstRound > 0, signOpening(me))
@@ -90,13 +98,18 @@ inline hearFirst(me, peer) {
 #ifdef NO_SPENT_ROUND
 #define hasPassed(peer) true
 #else
-#define hasPassed(peer) (v[peer].hasSpentFirst || v[peer].firstRound > 0)
+#define hasPassed(peer) (isNew(peer) || v[peer].hasSpentFirst || v[peer].firstRound > 0)
 #endif
 
 inline hearBelow(me, peer) {
 	printf("%d hears that %d has passed the barred rounds of the lower height\n", me, peer);
 	v[me].heard = v[me].heard | 1 << peer;
+#ifndef NEWCOMER
 	when(v[me].heard == ALL && losses > 1, reached("two keys recover at the lower height, one after the other"));
+#endif
+#if defined(NEWCOMER) && !defined(NO_AGAIN)
+	again[me] = v[me].heard == ALL; /* Facts.spentAhead */
+#endif
 	when(v[me].heard == ALL, stage[me] = VOTING)
 }
 
@@ -121,7 +134,7 @@ inline hearBelow(me, peer) {
 #define steps(me) \
 	:: anyVote(me) \
 	:: d_step { !opened[me] -> open(me) } \
-	:: d_step { !opened[me] && stage[me] == VOTING && !v[me].hasSpentFirst && !v[me].firstRound -> spend(me) } \
+	:: d_step { !opened[me] && stage[me] == VOTING && !v[me].hasSpentFirst && !v[me].firstRound && !isNew(me) -> spend(me) } \
 	:: d_step { v[me].recovering && certified != NOTHING -> learnCertificate(me) } \
 	showValid(me, 1) showValid(me, 2) showValid(me, 3) showValid(me, 4)
 

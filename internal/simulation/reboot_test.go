@@ -68,7 +68,7 @@ func (w *world) couldHideAQuorum(silent int64) bool {
 // mayRecoverUnattended reports whether a key may have barred some rounds by itself, as it does after
 // a reboot. Its record is never lost by that.
 func (n *node) mayRecoverUnattended(record *signer.Record) bool {
-	return n.isAsAfterAReboot() && !record.Lost && record.Recovering == record.Unattended
+	return n.isAsAfterAReboot() && !record.Lost && (record.Unattended || !record.Recovering)
 }
 
 func (w *world) listedFollowers() (listed []mesh.Follower) {

@@ -12,6 +12,9 @@ And a first prevote is never saved, so a restart could repeat one. [The design](
 | Have each peer promise, when asked, to precommit nil in round 0 of N+2 | A sync inside an answer, and a liar can ask at every height. |
 | **Whoever comes to the precommit of round 2 gives up round 0 of the next height** | The recovery draws its peers there anyway, so their votes are the promise. The second lock is left for a height that is decided first, when the key has not yet said that it votes. It costs one round after each height that needed three. |
 
+The first version of that choice forked at a change of roster. A validator that joins at N+2, or moves to another machine there, has not voted at N+1 and so has promised nothing.
+`ahead -DNEWCOMER -DNO_AGAIN` shows it. There the key takes both locks, unless those that stay are enough by the next roster's powers.
+
 ## The bound on a lost record
 
 A recovered or rebooted key that vouches for its tip may have precommitted two heights above it. A wiped peer can then have signed at N+3.
@@ -33,8 +36,9 @@ All are exhaustive. The times are of one core on a machine with a load of over 2
 | Search | States | Time | In CI |
 |---|---|---|---|
 | `ahead`: both heights, two keys in turn, 3 rounds | 2.9 million | 17 s | yes |
+| `ahead -DROUNDS=4` | 42.6 million | 273 s | no |
 | `recovery -DAHEAD`: either height, 4 rounds, 2 losses | 14.6 million | 363 s | yes |
-| `recovery -DAHEAD -DSILENT -DLOSSES=1`, with only the second lock | 83.7 million | 347 s, in 10 GB | no |
+| `recovery -DAHEAD -DSILENT -DLOSSES=1` | 84.2 million | 535 s, in 8.5 GB | no |
 | `greeting`, 2 lost records | 2.6 million | 64 s | yes |
 | `greeting -DFRESH`, with the precommits of any of three heights | 378,000 | 5 s | yes |
 | `stints -DDEPTH=2` | 3.4 million | 30 s | yes |
@@ -42,6 +46,6 @@ All are exhaustive. The times are of one core on a machine with a load of over 2
 `ahead` found one double signature. A key is recovered at N+1 with a forgotten prevote at N+2, and a second loses its record before N+1 is decided. With the traitor those are three quarters of the power,
 so that is beyond a recovery's bound, and was so before. The operator's page now says for how long a recovered validator counts.
 
-**Not searched:** two first polkas, a change of roster between a recovery's two heights, an unattended recovery over both heights at once, and that the second lock ends in calm.
+**Not searched:** two first polkas, an unattended recovery over both heights at once, and that the second lock ends in calm.
 
 **Not mended.** A recovered key locks on a first polka without having executed its block. So thieves of two thirds of the node keys could have keys that recover just then prevote any block.

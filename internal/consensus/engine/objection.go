@@ -26,7 +26,7 @@ func (v *voter) objection(height format.Height) string {
 		return fmt.Sprintf("the machine has restarted, and without %s nothing rules out that its disk was rolled back. "+
 			"The key votes again once they are back and vote, or the chain has gone on without it. If neither can happen, and this disk was not restored from an image, "+
 			"stop the node, run 'megablock recover-signer %s' and start it", strings.Join(awaited, ", "), rejoin.GoneFlag(awaited))
-	case record.Lost || record.Recovering:
+	case record.Lost || record.RecoversAt(height):
 		return v.whyLost()
 	case height <= record.Abstain:
 		return fmt.Sprintf("the signer's record was missing or out of date, so the key abstains through height %d", record.Abstain)

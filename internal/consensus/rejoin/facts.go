@@ -60,6 +60,8 @@ type Peer struct {
 	Forgot bool
 	// Elsewhere says that it has answered only from a machine that lacks its keys for the next heights.
 	Elsewhere bool
+	// Stays says that one machine has its keys for both the open height and the next.
+	Stays bool
 	// FollowersUnheard says that it has lost its record, and one of its followers may have a newer certificate.
 	FollowersUnheard bool
 	// Furthest is its furthest vote at the height of [VotesAt], or zero. Led is the latest round that it has been led to there.
@@ -125,6 +127,15 @@ func (f *Facts) passedOrForgot(validator int) bool {
 	return f.heardSince(f.lastBarred())(validator) || f.Peers[validator].Forgot
 }
 
+// spentAhead reports whether those that a recovery has drawn to the [signer.SpendingRound] would do for it among the
+// next height's validators too. One that joins there, or moves to another machine, has not voted at this height.
+func (f *Facts) spentAhead() bool {
+	stays := func(i int) bool { return i == f.Self || f.Peers[i].Stays }
+	spent := func(i int) bool { return stays(i) && f.heardSince(f.lastBarred())(i) }
+	return f.KnowsRosters && (power.NamesBut(func(i int) bool { return spent(i) || f.isGone(i) }, f.Ahead) == nil ||
+		f.Record.Unattended && power.HidesNoQuorum(f.Ahead, func(i int) bool { return stays(i) && f.passedOrForgot(i) }))
+}
+
 // awaitedAfterReboot names the validators for which a whole record waits, if only they or the operator can end that.
 func (f *Facts) awaitedAfterReboot() []string {
 	tooFew := func(heard func(validator int) bool) []string {
@@ -136,7 +147,7 @@ func (f *Facts) awaitedAfterReboot() []string {
 	if f.Record.Lost || f.Record.Recovering && !f.Record.Unattended {
 		return nil
 	}
-	if f.Record.Unattended {
+	if f.Record.Recovering {
 		if awaited := tooFew(f.passedOrForgot); awaited != nil {
 			return awaited
 		}

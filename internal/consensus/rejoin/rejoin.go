@@ -63,6 +63,7 @@ const (
 	Resume                  // [signer.Signer.Resume] at Height, with Bars
 	ResumeUnattended        // likewise, and then believe the record: at Height alone if the next has no bar
 	Relock                  // [signer.Signer.Relock] with [Facts.Valid], once that block is on the disk
+	RelockHere              // likewise [signer.Signer.RelockHere]
 	Forgo                   // [signer.Signer.Forgo]
 )
 
@@ -92,8 +93,8 @@ type Machine struct {
 }
 
 // IsVoting reports whether a key is [Voting], for which it takes no other facts. It is to be called before [Machine.Next].
-func (m *Machine) IsVoting(record *signer.Record, permitted bool) bool {
-	if record.Lost || record.Recovering || !permitted {
+func (m *Machine) IsVoting(record *signer.Record, newest format.Height, permitted bool) bool {
+	if record.Lost || record.RecoversAt(newest+1) || !permitted {
 		return false
 	}
 	m.blindThrough = 0
@@ -103,11 +104,11 @@ func (m *Machine) IsVoting(record *signer.Record, permitted bool) bool {
 // Next returns the next step.
 func (m *Machine) Next(f *Facts, now time.Time) (step Step) {
 	switch record := f.Record; {
-	case m.IsVoting(record, f.Permitted):
+	case m.IsVoting(record, f.Newest, f.Permitted):
 		return Step{State: Voting}
 	case record.Lost:
 		return m.restore(f, now)
-	case record.Recovering:
+	case record.RecoversAt(f.Newest + 1):
 		step = relock(f)
 	default:
 		step = m.dispel(f)
@@ -236,7 +237,9 @@ func relock(f *Facts) Step {
 	case f.Split && f.Valid.Round == 0:
 		step.Obstacle = "its recovery cannot tell which block to lock on: " + WhySplit
 	case unheard == "" || f.Record.Unattended && power.HidesNoQuorum(f.Open, f.passedOrForgot):
-		step.Action = Relock
+		if step.Action = Relock; f.Record.BarredRounds[1] > 0 && !f.spentAhead() {
+			step.Action = RelockHere
+		}
 	default:
 		step.Obstacle = fmt.Sprintf("its recovery waits for %s to vote beyond round %d", unheard, barred.Round)
 	}

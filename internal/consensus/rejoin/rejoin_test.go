@@ -27,7 +27,7 @@ func started(record signer.Record) *Facts {
 func (f *Facts) hear(round int, validators ...int) {
 	at := signer.Position{Height: f.Newest + 1, Round: round, Step: signer.Precommit}
 	for _, validator := range validators {
-		f.Peers[validator] = Peer{Answered: true, Shown: at, Furthest: at, Led: round}
+		f.Peers[validator] = Peer{Answered: true, Stays: true, Shown: at, Furthest: at, Led: round}
 	}
 }
 
@@ -103,4 +103,32 @@ func TestARecoveryLocksOnNeitherOfTwoFirstPolkas(t *testing.T) {
 	m.expect(t, f, Step{State: Recovering})
 	f.Valid.Round = 1 // whose polka is for the block that has a certificate, if either has
 	m.expect(t, f, Step{State: Recovering, Action: Relock, Height: 11})
+}
+
+func TestARecoveryGoesOnAtTheFirstHeightOfValidatorsThatItHasNotDrawnOn(t *testing.T) {
+	for name, change := range map[string]func(*Facts){
+		"one joins": func(f *Facts) {
+			f.Open = slices.Clone(f.Open)
+			f.Open[3].Power, f.Peers[3] = 0, Peer{Answered: true, Stays: true}
+		},
+		"one moves":            func(f *Facts) { f.Peers[3].Stays = false },
+		"a charter may be due": func(f *Facts) { f.KnowsRosters = false },
+	} {
+		for _, unattended := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, unattended), func(t *testing.T) {
+				m, f := new(Machine), started(signer.Record{Recovering: true, Unattended: unattended, Abstain: 10, BarredRounds: [2]int{3, 1}})
+				f.Permitted = true
+				f.hear(3, 0, 1, 2, 3)
+				m.expect(t, f, Step{State: Recovering, Action: Relock, Height: 11})
+				change(f)
+				m.expect(t, f, Step{State: Recovering, Action: RelockHere, Height: 11})
+				f.Record.Recovering, f.Record.Again = false, true
+				m.expect(t, f, Step{State: Voting})
+				f.Newest++
+				if step := m.Next(f, time.Time{}); step.Action != Forgo {
+					t.Errorf("once the height is decided: %+v", step)
+				}
+			})
+		}
+	}
 }

@@ -34,6 +34,8 @@ type Record struct {
 	Gone       []int
 	// Unattended says that the recovery is not the operator's: see [Signer.ResumeUnattended].
 	Unattended bool
+	// Again says that the recovery has its lock, and must go on at the next height all the same: see [Signer.RelockHere].
+	Again bool
 	// Intact says that the last recovery began although nothing had shown the record to be out of date.
 	Intact bool
 	// Voids says that the operator has given up all that was decided above the height VoidAbove: see [Void].
@@ -84,6 +86,11 @@ func (r *Record) ForgotAt(height format.Height) bool {
 func (r *Record) remembers() bool {
 	restored, precommit := r.Abstain > 0 || r.BarredRounds[0] > 0, r.Signed[Precommit]
 	return r.Intact || !r.Lost && (!restored || r.Signed[Prevote].Height > 0 || precommit.Height > 0 && !precommit.IsOpening())
+}
+
+// RecoversAt reports whether the key may have a lock at a height which the record lacks. It then signs only its opening.
+func (r *Record) RecoversAt(height format.Height) bool {
+	return r.Recovering || r.Again && height > r.Abstain+1
 }
 
 // lose makes a record one that [Record.Forgot]. A recovery that no operator has asked for ends with that.
@@ -152,7 +159,7 @@ func (r *Record) decide(want Statement, released bool) (say Statement, repeat bo
 	switch before := r.Signed[want.Step]; {
 	case r.Lost || r.Bars(want.Position):
 		return Statement{}, false, ErrAbstaining
-	case r.Recovering && !opens:
+	case r.RecoversAt(want.Height) && !opens:
 		return Statement{}, false, ErrAbstaining
 	case before.Position == want.Position && (before.HasSignature() || before.Position == r.Last()):
 		return before, true, nil
@@ -217,11 +224,11 @@ func (r *Record) encode() []byte {
 		b = s.Append(b)
 	}
 	b = r.Lock.Append(b)
-	if r.Unattended || r.Intact || r.Voids || r.Spent > 0 {
+	if r.Unattended || r.Intact || r.Voids || r.Spent > 0 || r.Again {
 		b = codec.AppendUint(codec.AppendBool(codec.AppendBool(codec.AppendBool(b, r.Unattended), r.Intact), r.Voids), r.VoidAbove)
 	}
-	if r.Spent > 0 {
-		b = codec.AppendUint(b, r.Spent)
+	if r.Spent > 0 || r.Again {
+		b = codec.AppendBool(codec.AppendUint(b, r.Spent), r.Again)
 	}
 	return b
 }
@@ -247,7 +254,7 @@ func readRecord(r *codec.Reader) (record Record) {
 		record.VoidAbove = format.Height(r.Uint())
 	}
 	if r.Len() > 0 {
-		record.Spent = format.Height(r.Uint())
+		record.Spent, record.Again = format.Height(r.Uint()), r.Bool()
 	}
 	return record
 }
