@@ -113,6 +113,8 @@ func Open(app App, options Options) (*Host, error) {
 		return nil, fmt.Errorf("application %s has no Run function", app.Name)
 	case app.KitRules > app.newestRules():
 		return nil, fmt.Errorf("application %s has KitRules %d, and so needs Rules of at least that", app.Name, app.KitRules)
+	case app.Controls != nil && app.PolicyRules == 0:
+		return nil, fmt.Errorf("application %s has Controls, and so needs PolicyRules", app.Name)
 	case options.Genesis == nil:
 		return nil, errors.New("an application needs the network's genesis")
 	case options.Keep < 0:
@@ -128,6 +130,7 @@ func Open(app App, options Options) (*Host, error) {
 	} else if app.LeastRules > app.newestRules() {
 		return nil, fmt.Errorf("application %s has LeastRules %d, and so needs Rules of at least that", app.Name, app.LeastRules)
 	}
+	app.network = options.Genesis
 	h := &Host{
 		app:         app,
 		rulesFrom:   max(app.RulesFrom[options.Genesis.Network], options.RulesFrom),

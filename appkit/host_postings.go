@@ -112,7 +112,7 @@ func (e *execution) runPosted(singles *protocol.Singles) {
 // runBook reports false if the draft has ended.
 func (e *execution) runBook(b *book, workers int) bool {
 	chunks := b.chunks[:b.used]
-	inParallel(workers, len(chunks), func(i int) { chunks[i].run(e.runner) })
+	inParallel(workers, len(chunks), func(i int) { chunks[i].run(e.runner, e.draft) })
 
 	b.shards = slices.Grow(b.shards[:0], workers)[:workers]
 	inParallel(workers, workers, func(i int) { b.open(i, e.draft) })

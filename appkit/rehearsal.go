@@ -4,16 +4,18 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"tidewater.example/megablock/appkit/internal/store"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 )
 
-// A rehearsal runs a chunk of singles without any state, and notes their postings as if each were accepted.
+// A rehearsal runs a chunk of singles without any state but the issuers' policies, and notes their postings as if each were accepted.
 // It is the view that they have, and ends any single that reads or writes.
 type rehearsal struct {
 	singles protocol.Singles
 	first   int // the index of the first in its segment
 	runner  runner
+	draft   *store.Draft // for [peek] alone
 
 	items    []rehearsed
 	postings []posting
@@ -69,7 +71,8 @@ func (r *rehearsal) note(leg *Leg, keyStart int, c changes, argument int) {
 const maxRehearsedBytes = 256 << 10
 
 // run uses the memory of the rehearsal before.
-func (r *rehearsal) run(like *runner) {
+func (r *rehearsal) run(like *runner, draft *store.Draft) {
+	r.draft = draft
 	r.runner = runner{app: like.app, height: like.height, now: like.now, rules: like.rules, limit: like.limit, leg: r.runner.leg}
 	var buffer protocol.ItemBuffer
 	for _, single := range r.singles.All() {

@@ -17,6 +17,8 @@ const (
 	CodeMeter         = "meter"          // the leg spent more than [MeterLimit]
 	CodeFull          = "full"           // the leg would take the state beyond its limit
 	CodeOutput        = "output"         // the leg returned and emitted over [format.OutputSlack] bytes more than its call has
+	CodeBarred        = "barred"         // the issuer of an asset that the leg moves has paused it, frozen an owner, or not allowed one
+	CodeNoWarrant     = "no_warrant"     // the leg needs the authority of an asset's issuer, and lacks it
 	CodePanic         = "panic"          // the application panicked
 	CodeRejected      = "rejected"       // it returned an error without a usable code
 )

@@ -74,10 +74,13 @@ func (app App) describe(rules uint64) *schema.Schema {
 	}
 	s := new(schema.Schema)
 	app.Schema.under(rules).declare(s)
-	for _, entries := range []schema.Entries{s.Tables, s.Events} {
+	s.Methods = takeSurvey(func(state state) error { return app.Run(&Leg{Rules: max(rules, 1), state: state}) })
+	if app.hasPolicies(rules) {
+		app.describePolicies(s)
+	}
+	for _, entries := range []schema.Entries{s.Methods, s.Tables, s.Events} {
 		slices.SortFunc(entries, byName)
 	}
-	s.Methods = takeSurvey(func(state state) error { return app.Run(&Leg{Rules: max(rules, 1), state: state}) })
 	if app.Query != nil {
 		s.Queries = takeSurvey(func(state state) error {
 			_, err := app.Query(&Query{state: state})

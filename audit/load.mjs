@@ -61,6 +61,11 @@ export class Load {
     if (r < 0.58) return bundle(["lending", "flash", "USD", n], ["exchange", "route", 1, 0, "USD", "all", 0], ["lending", "settle", "USD", 0]);
     if (r < 0.66) return bundle([pick(["exchange", "lending"]), "payout", asset, n], [pick(["ledger", "exchange", "lending"]), "deposit", to, asset, "all"]);
     if (r < 0.665) return [["lending", "flash", "EUR", pick([n, 7n * 10n ** 11n])], ["lending", "flash", "EUR", pick([n, 7n * 10n ** 11n])], ["lending", "settle", "EUR", 0]];
+    if (r < 0.675) { // The issuer's orders, and clawbacks. They spare the accounts that other cases rely on.
+      const holder = this.accounts[3 + below(9)].address, from = this.accounts[0];
+      return Object.assign(chance(0.3) ? [["ledger", "warrant", "GBP"], [pick(["ledger", "exchange", "lending"]), "seize", holder, "GBP", n], ["ledger", "deposit", to, "GBP", "all"], ["ledger", "heed"]]
+        : [["ledger", pick(["freeze", "unfreeze"]), "GBP", holder], ...Object.keys(RULES).reverse().map((app) => [app, "heed"])], { from });
+    }
     // Any method at all, with money brought before it and taken away after it.
     const [app, method, kinds] = pick(METHODS.filter((m) => m[1][0] !== "?" && (r < 0.9 || m[2].includes("r")))), args = [...kinds].map(this.argument, this);
     const { from, more = [] } = kinds.includes("r") ? this.aim(app, kinds, args) : {};

@@ -23,11 +23,41 @@ const acct = (a) => get("account", a) ?? put(["account", a], fill({ ledger: 4, e
 const me = () => acct(leg.sender);
 const only = (...who) => must(who.includes(leg.sender), "denied");
 const returns = (...all) => leg.returned.push(...all), emit = (...event) => leg.events.push(event);
-const give = (asset, n) => { leg.coins[asset] = fit((leg.coins[asset] ?? 0n) + n); };
+// Issuers' policies. An order in the purse is [asset, subject, account, on].
+const heeds = () => leg.rules >= (leg.app in FIELDS ? 4 : 3) || (leg.app === "ledger" && leg.format >= 4);
+const hasWarrant = (asset) => leg.orders.some((o) => o[0] === asset && o[1] === "warrant"), warranted = (asset) => must(hasWarrant(asset), "no_warrant");
+function moves(asset, ...owners) {
+  const policy = heeds() && !hasWarrant(asset) && get("issuer_policy", asset);
+  for (const owner of policy ? owners : []) {
+    const [frozen, allowed] = get("issuer_standing", asset, owner) ?? [];
+    leg.barred ||= policy[0] === "true" || frozen === "true" || (policy[1] === "true" && allowed !== "true");
+  }
+}
+function heed() {
+  for (const [asset, subject, account, on] of leg.orders.filter((o) => o[1] !== "warrant")) {
+    const policy = get("issuer_policy", asset) ?? put(["issuer_policy", asset], ["false", "false"]), standing = get("issuer_standing", asset, account) ?? ["false", "false"];
+    const [record, at] = { paused: [policy, 0], restricted: [policy, 1], frozen: [standing, 0], allowed: [standing, 1] }[subject];
+    record[at] = String(on);
+    put(["issuer_standing", asset, account], standing.includes("true") ? standing : null);
+  }
+  if (leg.app === "ledger") leg.orders = [];
+}
+const order = (subject, on) => (asset, account = NOBODY) => {
+  known(asset); only(get("issuer")[0]);
+  leg.orders = [...leg.orders.filter((o) => `${o.slice(0, 3)}` !== `${[asset, subject, account]}`), [asset, subject, account, on]];
+};
+const seize = (owner, asset, n) => { warranted(asset); must(n, "funds"); emit("seized", owner, asset, n); give(asset, n); };
+const seizeAll = (r, owner, held) => { seize(r[owner], "USD", r[held]); r[held] = 0n; };
+const ISSUERS_METHODS = /^(heed|seize.*|unwind|(un)?freeze|(dis)?allow|(un)?restrict|pause|resume|warrant)$/;
+// From its rules 3 the exchange knows any asset. Nobody holds another here, so a method then ends with the given code.
+const traded = (asset, code) => { must(leg.app !== "exchange" || leg.rules < 3 || ASSETS.includes(asset), code); return known(asset); };
+const tradedSum = (asset, n, code = "funds") => { positive(n); return traded(asset, code); };
+const give = (asset, n) => { moves(asset, leg.sender); leg.coins[asset] = fit((leg.coins[asset] ?? 0n) + n); };
 function take(asset, portion) {
   const held = leg.coins[asset] ?? 0n, n = portion === "all" ? held : portion;
   must(n > 0n && n <= held, "purse");
   leg.coins[asset] = held - n;
+  moves(asset, leg.sender);
   if (portion === "all") emit("took", asset, n);
   return n;
 }
@@ -37,11 +67,12 @@ function tally(account, asset, n, side, other) { // after a posting, which only 
   const r = acct(account), sum = H(u64be(r[5] ?? 0n), u64be(n), side, unhex((other === account ? NOBODY : other).slice(1)), asset);
   r.splice(4, 2, (r[4] ?? 0n) + 1n, sum.readBigUInt64BE() | (1n << 63n));
 }
-const charge = (asset, n, to = NOBODY) => { debit(me(), known(asset), n); tally(leg.sender, asset, n, 1, to); };
-const credit = (to, asset, n) => { add(acct(to), known(asset), n); tally(to, asset, n, 0, leg.sender); };
+const charge = (asset, n, to = NOBODY, from = leg.sender) => { debit(acct(from), known(asset), n); moves(asset, from); tally(from, asset, n, 1, to); };
+const credit = (to, asset, n) => { add(acct(to), known(asset), n); moves(asset, to); tally(to, asset, n, 0, leg.sender); };
 const purses = { // the same in ledger, exchange and lending
-  "deposit @ap": (to, a, p) => { known(a); credit(to, a, take(a, p)); },
-  payout: (a, n) => { amountOf(a, n); charge(a, n); give(a, n); },
+  "deposit @ap": (to, a, p) => { traded(a, "purse"); credit(to, a, take(a, p)); },
+  payout: (a, n) => { tradedSum(a, n); charge(a, n); give(a, n); },
+  "seize @an": (from, a, n) => { tradedSum(a, n, "no_warrant"); seize(from, a, n); charge(a, n, leg.sender, from); },
 };
 
 function exchange(p, asset, n) {
@@ -49,7 +80,13 @@ function exchange(p, asset, n) {
   must(side >= 0, "invalid");
   const net = (n * (10000n - pool[2])) / 10000n, out = (net * pool[4 - side]) / fit(pool[3 + side] + net);
   add(pool, 3 + side, n); pool[4 - side] -= out;
+  if (leg.sender) moves(pool[1 - side], leg.sender); // A query has none.
   return [pool[1 - side], out];
+}
+function redeem(owner, p, s, least) {
+  const pool = find("pool", p); positive(s); debit(acct(owner), 4 + Number(p), s);
+  for (const k of [0, 1]) { const out = (s * pool[3 + k]) / pool[5]; must(out >= least[k], "limit"); pool[3 + k] -= out; add(acct(owner), known(pool[k]), out); returns(pool[k], out); }
+  pool[5] -= s;
 }
 const atLeast = (least, [asset, out]) => (must(out >= least && out >= 1n, "limit"), returns(asset, out), [asset, out]);
 const keep = (asset, out) => add(me(), known(asset), out);
@@ -68,8 +105,13 @@ function position(a) {
   const m = markets(), sum = (f) => fit(f(0) + f(1) + f(2) + f(3));
   return [sum((i) => (((a[4 + i] * worth(i)) / m[SHARES(i)]) * m[PRICE(i)]) / MILLION), sum((i) => ceil(owed(i, a[8 + i]) * m[PRICE(i)], MILLION))];
 }
-const healthy = () => { const [c, d] = position(me()); must(d <= (c * 75n) / 100n, "unhealthy"); };
-const drawCash = (i, n) => { must(n <= markets()[CASH(i)], "liquidity"); markets()[CASH(i)] -= n; add(me(), i, n); };
+const healthy = (who = leg.sender) => { const [c, d] = position(acct(who)); must(d <= (c * 75n) / 100n, "unhealthy"); };
+const drawCash = (i, n, who = leg.sender) => { must(n <= markets()[CASH(i)], "liquidity"); markets()[CASH(i)] -= n; add(acct(who), i, n); };
+const leans = () => ASSETS.forEach((a, i) => me()[4 + i] && me().slice(8).some(Boolean) && moves(a, leg.sender));
+function unsupply(who, i, n) {
+  const m = accrue(), s = ceil(n * m[SHARES(i)], worth(i));
+  debit(acct(who), 4 + i, s); m[SHARES(i)] -= s; drawCash(i, n, who); healthy(who); returns(s);
+}
 function payOff(b, i, n) {
   must(n <= owed(i, b[8 + i]), "limit");
   const m = markets(), s = min(b[8 + i], (n * L) / m[INDEX(i)]);
@@ -78,7 +120,8 @@ function payOff(b, i, n) {
 
 const collect = (n) => { give("USD", n); returns(n); };
 const fee = (n) => add(get("till"), 1, n), usd = (p) => take("USD", p);
-const tip = (n) => { must(n <= 1000n, "limit"); if (n) { debit(get("till"), 1, n); give("USD", n); } };
+const tip = (n) => { must(n <= 1000n, "limit"); if (n) payFromTill(n); };
+const payFromTill = (n) => { debit(get("till"), 1, n); moves("USD", get("till")[0]); give("USD", n); };
 function enqueue(id, again) { // pushes, then pops twice
   const queue = get("queue"), push = (id) => put(["queued", queue[1]++], id);
   push(id);
@@ -92,7 +135,7 @@ function object(...id) {
   must((r[FIELDS[leg.app]] ?? 0n) === (leg.serial ?? 0n), "changed");
   return r;
 }
-const payIn = (r, p) => { const n = usd(p); r[0] = 0n; return n; };
+const payIn = (r, p) => { const n = usd(p); r[0] = 0n; moves("USD", r[1]); return n; };
 function search(tree, creator, reference) { // among the IDs that are retired or gone, whose entries are 32 or 16 hexadecimal digits
   const mark = hex(H(unhex(creator.slice(1)), u64be(reference))).slice(0, 16), places = [], digits = tree === "gone" ? 16 : 32;
   for (let page = 1n, bits = BigInt("0x" + mark); ; page = 2n * page + (bits & 1n), bits >>= 1n) {
@@ -142,7 +185,8 @@ const vested = (g) => (g[4] * min(g[3], max(leg.now, g[2]) - g[2])) / g[3];
 const median = (id) => find("feed", id).slice(1, 6).sort((a, b) => (a < b ? -1 : 1))[2];
 const openPoll = (p, choice) => { must(leg.now < p[2], "closed"); must(choice < 4n, "invalid"); return p; };
 const append = (b, digest) => { b[1] = "0x" + hex(H(unhex(b[1].slice(2) + leg.sender.slice(1) + digest.slice(2)), u64be(leg.now))); returns(++b[0]); };
-const till = { "sponsor p": (p) => fee(usd(p)), "sweep n": (n) => { positive(n); only(get("till")[0]); debit(get("till"), 1, n); give("USD", n); } };
+const till = { "sponsor p": (p) => fee(usd(p)), "sweep n": (n) => { positive(n); only(get("till")[0]); payFromTill(n); },
+  "seize_till ": () => seizeAll(get("till"), 0, 1), "heed ": heed };
 
 // After each method come the kinds of its arguments: @ address, # digest, a asset, w name, p portion, and the
 // integers n amount, i object, o pool, l lower limit, m upper limit, s seconds, t tip, c choice, r reference, d round. "?" marks a named query.
@@ -152,42 +196,42 @@ export const RULES = {
     "withdraw an": purses.payout, "deposit @ap": purses["deposit @ap"],
     "issue @an": (to, a, n) => { const i = amountOf(a, n); only(get("issuer")[0]); add(get("supply"), i, n); credit(to, a, n); },
     "burn an": (a, n) => { const i = amountOf(a, n); charge(a, n); add(get("supply"), i, -n); },
+    "freeze a@": order("frozen", true), "unfreeze a@": order("frozen", false), "allow a@": order("allowed", true), "disallow a@": order("allowed", false),
+    "pause a": order("paused", true), "resume a": order("paused", false), "restrict a": order("restricted", true), "unrestrict a": order("restricted", false),
+    "warrant a": order("warrant", true), "seize @an": purses["seize @an"], "heed ": heed,
     "?balance @a": (who, a) => [acct(who)[known(a)]],
   },
   exchange: {
-    "trade oanl": (p, a, n, least) => { const i = amountOf(a, n); debit(me(), i, n); keep(...atLeast(least, exchange(p, a, n))); },
-    "swap oapl": (p, a, n, least) => { known(a); give(...atLeast(least, exchange(p, a, take(a, n)))); },
-    "sell oapl": (p, a, n, least) => { known(a); keep(...atLeast(least, exchange(p, a, take(a, n)))); },
-    "route ooapl": (p, q, a, n, least) => { known(a); give(...atLeast(least, exchange(q, ...exchange(p, a, take(a, n))))); },
+    "trade oanl": (p, a, n, least) => { tradedSum(a, n); charge(a, n); keep(...atLeast(least, exchange(p, a, n))); },
+    "swap oapl": (p, a, n, least) => { traded(a, "purse"); give(...atLeast(least, exchange(p, a, take(a, n)))); },
+    "sell oapl": (p, a, n, least) => { traded(a, "purse"); keep(...atLeast(least, exchange(p, a, take(a, n)))); },
+    "route ooapl": (p, q, a, n, least) => { traded(a, "purse"); give(...atLeast(least, exchange(q, ...exchange(p, a, take(a, n))))); },
     "add onmm": (p, s, ...most) => {
       const pool = find("pool", p); positive(s);
-      for (const k of [0, 1]) { const cost = ceil(s * pool[3 + k], pool[5]); must(cost <= most[k], "limit"); debit(me(), known(pool[k]), cost); add(pool, 3 + k, cost); returns(pool[k], cost); }
+      for (const k of [0, 1]) { const cost = ceil(s * pool[3 + k], pool[5]); must(cost <= most[k], "limit"); charge(pool[k], cost); add(pool, 3 + k, cost); returns(pool[k], cost); }
       add(pool, 5, s); add(me(), 4 + Number(p), s);
     },
-    "remove onll": (p, s, ...least) => {
-      const pool = find("pool", p); positive(s); debit(me(), 4 + Number(p), s);
-      for (const k of [0, 1]) { const out = (s * pool[3 + k]) / pool[5]; must(out >= least[k], "limit"); pool[3 + k] -= out; keep(pool[k], out); returns(pool[k], out); }
-      pool[5] -= s;
-    },
+    "remove onll": (p, s, ...least) => { redeem(leg.sender, p, s, least); find("pool", p).slice(0, 2).forEach((a) => moves(a, leg.sender)); },
+    "unwind @oa": (owner, p, a) => { warranted(a); must(find("pool", p).includes(a) && acct(owner)[4 + Number(p)], "funds"); redeem(owner, p, acct(owner)[4 + Number(p)], [0n, 0n]); },
+    "seize @an": purses["seize @an"], "heed ": heed,
     "deposit @ap": purses["deposit @ap"], "payout an": purses.payout, "?quote oan": exchange,
   },
   lending: {
     "supply an": (a, n) => {
       const i = amountOf(a, n), m = accrue(); debit(me(), i, n);
-      const s = fit((n * m[SHARES(i)]) / worth(i)); positive(s); add(me(), 4 + i, s); add(m, SHARES(i), s); add(m, CASH(i), n); returns(s);
+      const s = fit((n * m[SHARES(i)]) / worth(i)); positive(s); add(me(), 4 + i, s); add(m, SHARES(i), s); add(m, CASH(i), n); moves(a, leg.sender); returns(s);
     },
-    "withdraw an": (a, n) => {
-      const i = amountOf(a, n), m = accrue(), s = ceil(n * m[SHARES(i)], worth(i));
-      debit(me(), 4 + i, s); m[SHARES(i)] -= s; drawCash(i, n); healthy(); returns(s);
-    },
-    "borrow an": (a, n) => { const i = amountOf(a, n), m = accrue(); drawCash(i, n); const s = ceil(n * L, m[INDEX(i)]); add(me(), 8 + i, s); add(m, SCALED(i), s); healthy(); returns(owed(i, me()[8 + i])); },
-    "repay an": (a, n) => { const i = amountOf(a, n); accrue(); payOff(me(), i, n); returns(owed(i, me()[8 + i])); },
+    "withdraw an": (a, n) => { unsupply(leg.sender, amountOf(a, n), n); moves(a, leg.sender); leans(); },
+    "unwind @an": (from, a, n) => { const i = amountOf(a, n); warranted(a); unsupply(from, i, n); },
+    "seize @an": purses["seize @an"], "heed ": heed,
+    "borrow an": (a, n) => { const i = amountOf(a, n), m = accrue(); drawCash(i, n); const s = ceil(n * L, m[INDEX(i)]); add(me(), 8 + i, s); add(m, SCALED(i), s); healthy(); moves(a, leg.sender); leans(); returns(owed(i, me()[8 + i])); },
+    "repay an": (a, n) => { const i = amountOf(a, n); accrue(); payOff(me(), i, n); moves(a, leg.sender); returns(owed(i, me()[8 + i])); },
     "liquidate @ana": (who, a, n, seized) => {
       const i = amountOf(a, n), m = accrue(), j = known(seized); must(who !== leg.sender, "invalid");
       const b = acct(who), [c, d] = position(b);
       must(d > (c * 85n) / 100n, "healthy"); must(n <= ceil(owed(i, b[8 + i]), 2n), "limit"); payOff(b, i, n);
       const s = fit((fit((fit((n * m[PRICE(i)]) / m[PRICE(j)]) * 105n) / 100n) * m[SHARES(j)]) / worth(j));
-      debit(b, 4 + j, s); add(me(), 4 + j, s); returns(s);
+      debit(b, 4 + j, s); add(me(), 4 + j, s); moves(a, leg.sender); moves(seized, leg.sender, who); returns(s);
     },
     "price an": (a, n) => { const i = amountOf(a, n); only(get("operator")[0]); accrue()[PRICE(i)] = n; },
     "deposit @ap": purses["deposit @ap"], "payout an": purses.payout,
@@ -218,21 +262,25 @@ export const RULES = {
     "fund @r@@p": (c, r, payee, arbiter, p) => { const d = object(c, r); must(d[2] === payee && d[3] === arbiter, "changed"); add(openDeal(d), 5, payIn(d, p)); },
     "release @r": (c, r) => { const d = openDeal(object(c, r)); only(d[1], d[3]); d[4] = 1n; },
     "refund @r": (c, r) => { const d = openDeal(object(c, r)); only(d[2], d[3]); d[4] = 2n; },
-    "collect @r": (c, r) => { const d = object(c, r); must(d[4], "early"); only(d[4] === 1n ? d[2] : d[1]); must(d[5], "funds"); collect(d[5]); d[5] = 0n; },
+    "collect @r": (c, r) => { const d = object(c, r); must(d[4], "early"); only(d[4] === 1n ? d[2] : d[1]); must(d[5], "funds"); moves("USD", d[1]); collect(d[5]); d[5] = 0n; },
+    "seize @ra": (c, r, a) => { const d = object(c, r); warranted(a); must(a === "USD", "funds"); seizeAll(d, d[4] === 1n ? 2 : 1, 5); }, // Nothing is pledged here.
   },
   auction: { ...till,
     "list rst": (r, s, t) => { create(r, [after(s), leg.sender, after(s), leg.sender, 0n, 0n]); tip(t); },
     "bid @rp": (c, r, p) => { const l = object(c, r); must(leg.now < l[2], "closed"); const n = payIn(l, p); add(l, 5, n); if (n > l[4]) emit("overtook", ...l.splice(3, 2, leg.sender, n)); },
     "collect @r": (c, r) => { const l = object(c, r); must(leg.now >= l[2], "early"); only(l[1]); must(l[5], "funds"); collect(l[5]); l[5] = 0n; },
+    "seize @r": (c, r) => seizeAll(object(c, r), 1, 5),
   },
   invoices: { ...till,
     "issue r@nst": (r, buyer, n, s, t) => { positive(n); create(r, [after(s), leg.sender, buyer, n, 0n]); tip(t); },
     "pay @rp": (c, r, p) => { const v = object(c, r), n = payIn(v, p); must(n <= v[3], "limit"); v[3] -= n; add(v, 4, n); returns(v[3]); },
     "waive @rn": (c, r, n) => { const v = object(c, r); only(v[1]); positive(n); must(n <= v[3], "limit"); v[3] -= n; if (!v[3] && !v[4]) remove(c, r); },
     "collect @r": (c, r) => { const v = object(c, r); only(v[1]); must(v[4], "funds"); collect(v[4]); v[4] = 0n; if (!v[3]) remove(c, r); },
+    "seize @r": (c, r) => { const v = object(c, r); seizeAll(v, 1, 4); if (!v[3]) remove(c, r); },
   },
   vesting: { ...till,
-    "grant r@sp": (r, who, s, p) => { positive(s); create(r, [0n, who, leg.now, s, usd(p), 0n, 0n, 0n]); },
+    "grant r@sp": (r, who, s, p) => { positive(s); create(r, [0n, who, leg.now, s, usd(p), 0n, 0n, 0n]); moves("USD", who); },
+    "seize @r": (c, r) => { const g = object(c, r); seize(g[1], "USD", g[4] - g[6]); g[4] = g[5] = g[6]; },
     "fund @rp": (c, r, p) => { const g = object(c, r); add(g, 4, payIn(g, p)); },
     "release @rt": (c, r, t) => { const g = object(c, r); g[5] = max(g[5], vested(g)); g[7]++; tip(t); },
     "claim @r": (c, r) => { const g = object(c, r); only(g[1]); must(g[5] > g[6], "funds"); collect(g[5] - g[6]); g[6] = g[5]; },
@@ -256,9 +304,10 @@ export const RULES = {
   },
   loyalty: { ...till,
     "visit it": (id, t) => { find("card", id)[1]++; tip(t); },
-    "purchase ip": (id, p) => { const c = find("card", id), n = usd(p), back = (n * (c[1] >= 100n ? 10n : 5n)) / 100n; add(c, 2, back); fee(n - back); returns(back); },
+    "purchase ip": (id, p) => { const c = find("card", id), n = usd(p), back = (n * (c[1] >= 100n ? 10n : 5n)) / 100n; add(c, 2, back); moves("USD", c[0]); fee(n - back); returns(back); },
     "redeem in": (id, n) => { const c = find("card", id); only(c[0]); positive(n); debit(c, 2, n); give("USD", n); },
-    "assign i@": (id, to) => { const c = find("card", id); only(c[0]); c[0] = to; },
+    "assign i@": (id, to) => { const c = find("card", id); only(c[0]); if (c[2]) moves("USD", c[0], to); c[0] = to; },
+    "seize i": (id) => seizeAll(find("card", id), 0, 2),
   },
 };
 export const CREATED = ["escrow", "auction", "invoices", "vesting"]; // whose objects have the ID `@creator reference`
@@ -266,14 +315,17 @@ export const OBJECT = { escrow: "deal", auction: "lot", invoices: "invoice", ves
 
 function invoke([method, ...args]) {
   const name = Object.keys(RULES[leg.app]).find((k) => k.startsWith(method + " "));
-  must(name, "unknown_method");
+  must(name && (heeds() || !ISSUERS_METHODS.test(method)), "unknown_method");
   const kinds = [...name.split(" ")[1]], number = (v) => typeof v === "bigint";
   const fits = (v, k) => k === "p" ? number(v) || v === "all" : k === "@" ? v[0] === "@" : k === "#" ? /^0x.{64}$/.test(v)
     : "aw".includes(k) ? !number(v) && !/^(@|0x)/.test(v) : number(v);
   const numbered = leg.rules >= 4 && leg.app in FIELDS && name.includes(" @r") && args.length === kinds.length + 1 && number(args.at(-1));
   leg.serial = numbered ? args.pop() : 0n;
   must(kinds.length === args.length && args.every((v, i) => fits(v, kinds[i])), "malformed");
-  return RULES[leg.app][name](...args);
+  leg.barred = false;
+  const answer = RULES[leg.app][name](...args);
+  must(!leg.barred, "barred");
+  return answer;
 }
 
 // A crit-bit trie (see wire.mjs), so that the model's whole state can be compared with a certified root.
@@ -327,7 +379,7 @@ export class Model {
   root(app) { return hex(rootOf(this.tries[app])); }
   begin(height, time, sender) {
     const touched = new Map(), model = this;
-    return (leg = { sender, format: this.format, height: BigInt(height), now: BigInt(Math.floor(time / 1000)), coins: {}, loans: {}, returned: [], events: [], touched,
+    return (leg = { sender, format: this.format, height: BigInt(height), now: BigInt(Math.floor(time / 1000)), coins: {}, loans: {}, orders: [], returned: [], events: [], touched,
       put(key, record) { touched.set(`${this.app} ${key}`, [this.app, key, record]); return record; },
       get(key) { return touched.has(`${this.app} ${key}`) ? touched.get(`${this.app} ${key}`)[2] : this.put(key, model.read(height, this.app, key)?.slice() ?? null); } });
   }
@@ -345,7 +397,7 @@ export class Model {
         said.push(rules[app] ? output(leg.returned, leg.events) : output([], []));
         for (const x of ASSETS) must((holdings[app][x] += (before[x] ?? 0n) - (leg.coins[x] ?? 0n)) >= 0n || app === "ledger", "overdrawn");
       }
-      must(!Object.keys(leg.loans).length, "unpaid_obligation");
+      must(!Object.keys(leg.loans).length && !leg.orders.length, "unpaid_obligation");
       must(!purses.at(-1), "purse_not_empty");
     } catch (e) { if (e instanceof Rejection) return { verdict: `${at} ${e.code}`, purses, outputs: outputs(said) }; throw e; }
     Object.assign(this.holdings, holdings);
@@ -356,11 +408,11 @@ export class Model {
   dryRun(height, time, tx, rules) {
     this.begin(height, time, "@" + tx.sender).app = tx.legs[0][0];
     leg.rules = rules[leg.app] ?? 0;
-    try { invoke(readCall(tx.legs[0][1])); return "applied"; } catch (e) { if (e instanceof Rejection) return e.code; throw e; }
+    try { invoke(readCall(tx.legs[0][1])); return leg.orders.length ? "unpaid_obligation" : "applied"; } catch (e) { if (e instanceof Rejection) return e.code; throw e; }
   }
   // A named query's answer, or null if it is rejected.
   query(height, time, app, [method, ...args]) {
-    this.begin(height, time).app = app;
+    Object.assign(this.begin(height, time), { app, rules: 0 });
     try { return invoke(["?" + method, ...args]); } catch (e) { if (e instanceof Rejection) return null; throw e; }
   }
 }

@@ -96,6 +96,7 @@ func New(config Config) (*Network, error) {
 		n.apps = append(n.apps, &instance{Host: opened, schema: app.Describe(), rules: info.NewestRules, version: info.Version})
 	}
 	charter := n.genesis.Charter()
+	charter.Format = genesis.NewestFormat // which says who may issue what
 	for part, app := range n.apps {
 		charter.Applications[part].Rules = app.rules
 	}

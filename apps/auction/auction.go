@@ -11,14 +11,18 @@ import (
 	"tidewater.example/megablock/apps/internal/till"
 )
 
+// issuerRules are the first under which issuers control their assets here.
+const issuerRules = 4
+
 // App is the auction house.
 var App = appkit.App{
-	Name: "auction", Version: "5", Rules: 4, KitRules: 2, Genesis: till.Genesis(genesis),
-	Run: till.With(appkit.Methods{
+	Name: "auction", Version: "5", Rules: 4, KitRules: 2, PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
+	Run: till.With(issuerRules, appkit.Methods{
 		"list":    appkit.Returning(list),
 		"bid":     owned.Method(lots, bid),
 		"collect": owned.Returning(lots, collect),
 		"tidy":    appkit.Method(lots.Tidy),
+		"seize":   appkit.Since(issuerRules, owned.Method(lots, seize)),
 	}).Run,
 	Schema: appkit.Schema{lots.Schema(), overtook, till.Schema},
 }
@@ -69,6 +73,7 @@ func bid(leg *appkit.Leg, o *owned.Object[lot], portion appkit.Portion) error {
 		return err
 	}
 	rule.Credit(&l.held, amount)
+	leg.Moves(till.Asset, l.seller)
 	if amount > l.best {
 		overtook.Emit(leg, lead{l.leader, l.best})
 		l.leader, l.best = leg.Sender, amount
@@ -90,4 +95,8 @@ func collect(leg *appkit.Leg, o *owned.Object[lot], _ struct{}) (till.Paid, erro
 	paid := till.Pay(leg, l.held)
 	l.held = 0
 	return paid, nil
+}
+
+func seize(leg *appkit.Leg, o *owned.Object[lot], _ struct{}) error {
+	return till.Seize(leg, o.Value.seller, &o.Value.held)
 }

@@ -11,10 +11,13 @@ import (
 	"tidewater.example/megablock/apps/internal/till"
 )
 
+// issuerRules are the first under which issuers control their assets here.
+const issuerRules = 4
+
 // App is the escrow service.
 var App = appkit.App{
-	Name: "escrow", Version: "5", Rules: 4, KitRules: 2, Genesis: till.Genesis(genesis),
-	Run: till.With(appkit.Methods{
+	Name: "escrow", Version: "5", Rules: 4, KitRules: 2, PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
+	Run: till.With(issuerRules, appkit.Methods{
 		"open":    appkit.Returning(open),
 		"fund":    owned.Method(deals, fund),
 		"release": owned.Method(deals, release),
@@ -23,6 +26,7 @@ var App = appkit.App{
 		"pledge":  appkit.Since(1, owned.Method(deals, pledge)),
 		"claim":   appkit.Since(1, owned.Returning(deals, claim)),
 		"tidy":    appkit.Method(deals.Tidy),
+		"seize":   appkit.Since(issuerRules, owned.Method(deals, seize)),
 	}).Run,
 	Schema: appkit.Schema{deals.Schema(), pledges, till.Schema},
 }
@@ -76,6 +80,7 @@ func fund(leg *appkit.Leg, o *owned.Object[deal], a struct {
 	}
 	amount, err := o.Take(leg, till.Asset, a.portion)
 	rule.Credit(&d.held, amount)
+	leg.Moves(till.Asset, d.payer)
 	return err
 }
 
@@ -111,6 +116,7 @@ func pledge(leg *appkit.Leg, o *owned.Object[deal], a struct {
 	}
 	taken, err := o.Take(leg, a.Asset, a.Portion)
 	if err == nil {
+		leg.Moves(a.Asset, o.Value.payer)
 		key := pledged{o.ID, a.Asset}
 		pledges.Set(leg, key, amount{appkit.Add(pledges.Get(leg, key).amount, taken)})
 	}
@@ -128,6 +134,7 @@ func claim(leg *appkit.Leg, o *owned.Object[deal], a struct{ asset string }) (am
 		return held, appkit.Reject(rule.Funds, "there is nothing to claim")
 	}
 	pledges.Delete(leg, key)
+	leg.Moves(a.asset, o.Value.payer)
 	leg.Give(a.asset, held.amount)
 	return held, nil
 }
@@ -169,7 +176,28 @@ func collect(leg *appkit.Leg, o *owned.Object[deal], _ struct{}) (till.Paid, err
 	if d.held == 0 {
 		return till.Paid{}, appkit.Reject(rule.Funds, "there is nothing to collect")
 	}
+	leg.Moves(till.Asset, d.payer) // or a frozen payer could release its money to an accomplice
 	paid := till.Pay(leg, d.held)
 	d.held = 0
 	return paid, nil
+}
+
+// seize takes all that a deal holds of an asset, under the issuer's warrant.
+func seize(leg *appkit.Leg, o *owned.Object[deal], a struct{ asset string }) error {
+	if err := leg.Warranted(a.asset); err != nil {
+		return err
+	}
+	d, key := &o.Value, pledged{o.ID, a.asset}
+	held := pledges.Get(leg, key).amount
+	pledges.Delete(leg, key)
+	if a.asset == till.Asset {
+		held, d.held = appkit.Add(held, d.held), 0
+	}
+	if held == 0 {
+		return appkit.Reject(rule.Funds, "there is nothing to seize")
+	}
+	if d.state == released {
+		return leg.Seize(d.payee, a.asset, held)
+	}
+	return leg.Seize(d.payer, a.asset, held)
 }

@@ -13,7 +13,7 @@ import (
 
 // App is the exchange.
 var App = appkit.App{
-	Name: "exchange", Version: "3", Rules: 2, KitRules: 2, Genesis: genesis, Room: rule.RoomForAccounts,
+	Name: "exchange", Version: "4", Rules: openRules, KitRules: 2, PolicyRules: openRules, Genesis: genesis, Room: rule.RoomForAccounts,
 	Run: appkit.Methods{
 		"trade":   appkit.Returning(trade),
 		"swap":    appkit.Returning(swap),
@@ -23,19 +23,20 @@ var App = appkit.App{
 		"remove":  appkit.Returning(remove),
 		"deposit": appkit.Method(deposit),
 		"payout":  appkit.Method(payout),
+		"create":  appkit.Since(openRules, appkit.Returning(create)),
+		"seize":   appkit.Since(openRules, appkit.Method(seize)),
+		"unwind":  appkit.Since(openRules, appkit.Returning(unwind)),
 	}.Run,
 	Query:  appkit.Queries{"quote": appkit.Answer(quote)}.Run,
-	Schema: appkit.Schema{accounts, pools, rule.Took},
+	Schema: appkit.Schema{accounts, pools, appkit.DeclaredSince(openRules, appkit.Schema{holdings, stakes, created}), rule.Took},
 }
 
-type account struct {
-	balances asset.Amounts
-	shares   [Pools]uint64 `decimals:"6"`
-}
+// openRules are the first under which the exchange takes any asset, and anyone can create a pool.
+const openRules = 3
 
 var (
-	accounts = appkit.NewTable[appkit.Address, account]("account")
-	pools    = registry.New[pool]("pool")
+	pools   = registry.New[pool]("pool")
+	created = appkit.NewCell[uint64]("created") // how many pools there are beyond those of the genesis
 )
 
 // genesis opens empty pools, unless the exchange has the holdings of demonstration money.
@@ -66,20 +67,19 @@ func trade(leg *appkit.Leg, a struct {
 	order
 	least uint64 `decimals:"6"`
 }) (asset.Sum, error) {
-	id, err := a.Check()
-	if err != nil {
+	if err := checkSum(leg, a.Sum); err != nil {
 		return asset.Sum{}, err
 	}
-	trader := accounts.Get(leg, leg.Sender)
-	if err := rule.Debit(&trader.balances[id], a.Amount); err != nil {
+	trader := wallet{leg: leg, owner: leg.Sender}
+	if err := trader.debit(a.Asset, a.Amount); err != nil {
 		return asset.Sum{}, err
 	}
 	out, err := exchange(leg, a.Sum, a.least, a.pool)
 	if err != nil {
 		return asset.Sum{}, err
 	}
-	rule.Credit(&trader.balances[asset.Known(out.Asset)], out.Amount)
-	accounts.Set(leg, leg.Sender, trader)
+	trader.credit(out.Asset, out.Amount)
+	trader.save()
 	return out, nil
 }
 
@@ -90,7 +90,7 @@ type offer struct {
 }
 
 func (o offer) through(leg *appkit.Leg, path ...uint64) (asset.Sum, error) {
-	_, amount, err := o.Take(leg)
+	amount, err := take(leg, o.Draw)
 	if err != nil {
 		return asset.Sum{}, err
 	}
@@ -116,7 +116,7 @@ func sell(leg *appkit.Leg, a poolOffer) (asset.Sum, error) {
 	if err != nil {
 		return asset.Sum{}, err
 	}
-	credit(leg, leg.Sender, asset.Known(out.Asset), out.Amount)
+	credit(leg, leg.Sender, out.Asset, out.Amount)
 	return out, nil
 }
 
@@ -142,6 +142,7 @@ func exchange(leg *appkit.Leg, sum asset.Sum, least uint64, path ...uint64) (ass
 		if sum, err = p.exchange(sum); err != nil {
 			return sum, err
 		}
+		leg.Moves(sum.Asset, leg.Sender)
 		pools.Set(leg, id, p)
 	}
 	if least = max(least, 1); sum.Amount < least {
@@ -173,7 +174,7 @@ func add(leg *appkit.Leg, a stake) (sums [2]asset.Sum, _ error) {
 	if p.shares == 0 && (a.bound[0] != a.shares || a.bound[1] == 0) {
 		return sums, appkit.Reject(rule.Invalid, "an empty pool takes as much %s as shares, and some %s", p.assets[0], p.assets[1])
 	}
-	provider := accounts.Get(leg, leg.Sender)
+	provider := wallet{leg: leg, owner: leg.Sender}
 	for side, most := range a.bound {
 		cost := most // The first provider sets the price.
 		if p.shares > 0 {
@@ -182,16 +183,16 @@ func add(leg *appkit.Leg, a stake) (sums [2]asset.Sum, _ error) {
 		if cost > most {
 			return sums, appkit.Reject(rule.Limit, "it costs %d %s, more than %d", cost, p.assets[side], most)
 		}
-		if err := rule.Debit(&provider.balances[asset.Known(p.assets[side])], cost); err != nil {
+		if err := provider.debit(p.assets[side], cost); err != nil {
 			return sums, err
 		}
 		rule.Credit(&p.reserves[side], cost)
 		sums[side] = asset.Sum{Asset: p.assets[side], Amount: cost}
 	}
 	rule.Credit(&p.shares, a.shares)
-	rule.Credit(&provider.shares[a.pool], a.shares)
+	_ = provider.changeShares(a.pool, change{amount: a.shares}) // only a debit can fail
 	pools.Set(leg, a.pool, p)
-	accounts.Set(leg, leg.Sender, provider)
+	provider.save()
 	return sums, nil
 }
 
@@ -200,8 +201,16 @@ func remove(leg *appkit.Leg, a stake) (sums [2]asset.Sum, _ error) {
 	if err != nil {
 		return sums, err
 	}
-	provider := accounts.Get(leg, leg.Sender)
-	if err := rule.Debit(&provider.shares[a.pool], a.shares); err != nil {
+	for _, name := range p.assets {
+		leg.Moves(name, leg.Sender)
+	}
+	provider := wallet{leg: leg, owner: leg.Sender}
+	return provider.redeem(p, a)
+}
+
+// redeem turns shares of a pool into balances, and saves both.
+func (w *wallet) redeem(p pool, a stake) (sums [2]asset.Sum, _ error) {
+	if err := w.changeShares(a.pool, change{a.shares, true}); err != nil {
 		return sums, err
 	}
 	for side, least := range a.bound {
@@ -210,43 +219,59 @@ func remove(leg *appkit.Leg, a stake) (sums [2]asset.Sum, _ error) {
 			return sums, appkit.Reject(rule.Limit, "it yields %d %s, less than %d", out, p.assets[side], least)
 		}
 		p.reserves[side] = appkit.Sub(p.reserves[side], out)
-		rule.Credit(&provider.balances[asset.Known(p.assets[side])], out)
+		_ = w.changeBalance(p.assets[side], change{amount: out}) // only a debit can fail
 		sums[side] = asset.Sum{Asset: p.assets[side], Amount: out}
 	}
 	p.shares = appkit.Sub(p.shares, a.shares)
-	pools.Set(leg, a.pool, p)
-	accounts.Set(leg, leg.Sender, provider)
+	pools.Set(w.leg, a.pool, p)
+	w.save()
 	return sums, nil
+}
+
+type number struct{ pool uint64 }
+
+// create opens an empty pool, whose first provider sets the price.
+func create(leg *appkit.Leg, a struct {
+	assets [2]string
+	fee    uint64 `decimals:"2" unit:"%"`
+}) (number, error) {
+	if checkAsset(leg, a.assets[0]) != nil || checkAsset(leg, a.assets[1]) != nil || a.assets[0] == a.assets[1] || a.fee > maxFee {
+		return number{}, appkit.Reject(rule.Invalid, "a pool has two different assets, and a fee of at most %d parts in %d", maxFee, basisPoints)
+	}
+	count := created.Get(leg)
+	created.Set(leg, count+1)
+	id := uint64(Pools) + count
+	pools.Set(leg, id, pool{assets: a.assets, fee: a.fee})
+	return number{id}, nil
 }
 
 func deposit(leg *appkit.Leg, a struct {
 	to appkit.Address
 	asset.Draw
 }) error {
-	id, amount, err := a.Take(leg)
+	amount, err := take(leg, a.Draw)
 	if err != nil {
 		return err
 	}
-	credit(leg, a.to, id, amount)
+	credit(leg, a.to, a.Asset, amount)
 	return nil
 }
 
-func credit(leg *appkit.Leg, to appkit.Address, id asset.ID, amount uint64) {
-	recipient := accounts.Get(leg, to)
-	rule.Credit(&recipient.balances[id], amount)
-	accounts.Set(leg, to, recipient)
+func credit(leg *appkit.Leg, to appkit.Address, name string, amount uint64) {
+	recipient := wallet{leg: leg, owner: to}
+	recipient.credit(name, amount)
+	recipient.save()
 }
 
 func payout(leg *appkit.Leg, a asset.Sum) error {
-	id, err := a.Check()
-	if err != nil {
+	if err := checkSum(leg, a); err != nil {
 		return err
 	}
-	owner := accounts.Get(leg, leg.Sender)
-	if err := rule.Debit(&owner.balances[id], a.Amount); err != nil {
+	owner := wallet{leg: leg, owner: leg.Sender}
+	if err := owner.debit(a.Asset, a.Amount); err != nil {
 		return err
 	}
-	accounts.Set(leg, leg.Sender, owner)
+	owner.save()
 	leg.Give(a.Asset, a.Amount)
 	return nil
 }

@@ -8,7 +8,7 @@ import (
 	"tidewater.example/megablock/apps/internal/rule"
 )
 
-const basisPoints = 10_000
+const basisPoints, maxFee = 10_000, 1000
 
 // A pool trades two assets so that the product of its reserves never falls.
 // Every rounding favours the pool.
@@ -36,7 +36,7 @@ func (p *pool) exchange(in asset.Sum) (asset.Sum, error) {
 	return asset.Sum{Asset: p.assets[to], Amount: out}, nil
 }
 
-// Pools is the number of pools. Each asset but USD has two against USD, so that
+// Pools is the number of pools at genesis. Each asset but USD has two against USD, so that
 // a route can leave USD through one and return through the other.
 const Pools = 2 * (int(asset.Count) - 1)
 

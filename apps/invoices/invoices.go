@@ -9,15 +9,19 @@ import (
 	"tidewater.example/megablock/apps/internal/till"
 )
 
+// issuerRules are the first under which issuers control their assets here.
+const issuerRules = 4
+
 // App is the invoicing service.
 var App = appkit.App{
-	Name: "invoices", Version: "5", Rules: 4, KitRules: 2, Genesis: till.Genesis(genesis),
-	Run: till.With(appkit.Methods{
+	Name: "invoices", Version: "5", Rules: 4, KitRules: 2, PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
+	Run: till.With(issuerRules, appkit.Methods{
 		"issue":   appkit.Returning(issue),
 		"pay":     owned.Returning(invoices, pay),
 		"waive":   owned.Method(invoices, waive),
 		"collect": owned.Returning(invoices, collect),
 		"tidy":    appkit.Method(invoices.Tidy),
+		"seize":   appkit.Since(issuerRules, owned.Method(invoices, seize)),
 	}).Run,
 	Schema: appkit.Schema{invoices.Schema(), till.Schema},
 }
@@ -69,6 +73,7 @@ func pay(leg *appkit.Leg, o *owned.Object[invoice], portion appkit.Portion) (rem
 		return remainder{}, err
 	}
 	rule.Credit(&i.held, amount)
+	leg.Moves(till.Asset, i.seller)
 	return remainder{i.due}, nil
 }
 
@@ -109,6 +114,12 @@ func collect(leg *appkit.Leg, o *owned.Object[invoice], _ struct{}) (till.Paid, 
 	i.held = 0
 	deleteIfSettled(o)
 	return paid, nil
+}
+
+func seize(leg *appkit.Leg, o *owned.Object[invoice], _ struct{}) error {
+	err := till.Seize(leg, o.Value.seller, &o.Value.held)
+	deleteIfSettled(o)
+	return err
 }
 
 func deleteIfSettled(o *owned.Object[invoice]) {

@@ -8,6 +8,7 @@ import (
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/apps/internal/asset"
 	"tidewater.example/megablock/apps/internal/rule"
+	network "tidewater.example/megablock/genesis"
 )
 
 // A Config is the ledger's config in a genesis. Without any assets, the ledger starts with demonstration money.
@@ -57,6 +58,8 @@ func genesis(g *appkit.Genesis) error {
 		if err := demonstrate(g); err != nil {
 			return err
 		}
+	} else if g.Network.Format >= network.Format4 && len(g.Accounts) > 0 {
+		registrar.Set(g, g.Accounts[0])
 	}
 	for _, a := range config.Assets {
 		if err := open(g, a); err != nil {

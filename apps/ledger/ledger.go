@@ -10,15 +10,21 @@ import (
 // App is the ledger.
 var App = appkit.App{
 	Name: "ledger", Version: "4", Rules: 3, KitRules: 2, LeastRules: TallyRules, Genesis: genesis, Recount: recount, Room: rule.RoomForAccounts,
+	PolicyRules: issuerRules, Controls: controls,
 	Run: appkit.Methods{
 		"transfer": appkit.Method(transfer),
 		"withdraw": appkit.Method(withdraw),
 		"deposit":  appkit.Method(deposit),
 		"issue":    appkit.Method(issue),
 		"burn":     appkit.Method(burn),
+		"create":   appkit.Since(issuerRules, appkit.Method(create)),
+		"seize":    appkit.Since(issuerRules, appkit.Method(seize)),
 	}.Run,
-	Query:  appkit.Queries{"balance": appkit.Answer(balance)}.Run,
-	Schema: appkit.Schema{accounts, issuer, supply, issuers, holdings, issued, appkit.DeclaredSince(2, recounted), rule.Took, appkit.AssetDecimals(Decimals)},
+	Query: appkit.Queries{"balance": appkit.Answer(balance)}.Run,
+	Schema: appkit.Schema{
+		accounts, issuer, supply, issuers, holdings, issued, appkit.DeclaredSince(2, recounted), appkit.DeclaredSince(issuerRules, registrar),
+		rule.Took, appkit.AssetDecimals(Decimals),
+	},
 }
 
 type payment struct {

@@ -33,6 +33,15 @@ func creditOf(actor, account format.Address, asset string, amount uint64) Postin
 	return p
 }
 
+func debitOf(actor, account format.Address, asset string, amount uint64) Posting {
+	p := creditOf(actor, account, asset, amount)
+	p.Debit = true
+	return p
+}
+
+// postless are the methods that change no balance.
+var postless = []string{"allow", "create", "disallow", "freeze", "heed", "pause", "restrict", "resume", "unfreeze", "unrestrict", "warrant"}
+
 // Postings returns all changes of balances that an applied leg made, given whom it acted for and the
 // purse before and after it. It fails for a call that this release of the ledger would not have applied.
 func Postings(actor format.Address, call format.Call, before, after format.Purse) ([]Posting, error) {
@@ -52,6 +61,10 @@ func Postings(actor format.Address, call format.Call, before, after format.Purse
 		return []Posting{paid(before.Amount(name) - after.Amount(name))}, nil
 	case (m == "withdraw" || m == "burn") && is(text, number):
 		return []Posting{{Account: actor, Asset: call.Args[0].Data, Amount: call.Args[1].Uint, Debit: true}}, nil
+	case m == "seize" && is(address, text, number):
+		return []Posting{debitOf(actor, call.Args[0].Address(), call.Args[1].Data, call.Args[2].Uint)}, nil
+	case slices.Contains(postless, m):
+		return nil, nil
 	}
 	return nil, fmt.Errorf("this release does not know what the ledger's %s does to balances", call.Method)
 }

@@ -13,7 +13,7 @@ import (
 
 // App is lending.
 var App = appkit.App{
-	Name: "lending", Version: "3", Rules: 2, KitRules: 2, Genesis: genesis, Room: rule.RoomForAccounts,
+	Name: "lending", Version: "4", Rules: issuerRules, KitRules: 2, PolicyRules: issuerRules, Genesis: genesis, Room: rule.RoomForAccounts,
 	Run: appkit.Methods{
 		"supply":    inMarket(supply),
 		"withdraw":  inMarket(withdraw),
@@ -25,6 +25,8 @@ var App = appkit.App{
 		"payout":    appkit.Method(payout),
 		"flash":     appkit.Method(flash),
 		"settle":    appkit.Returning(settle),
+		"seize":     appkit.Since(issuerRules, appkit.Method(seize)),
+		"unwind":    appkit.Since(issuerRules, appkit.Returning(unwind)),
 	}.Run,
 	Query:  appkit.Queries{"position": appkit.Answer(showPosition), "market": appkit.Answer(showMarket)}.Run,
 	Schema: appkit.Schema{accounts, books, operator, rule.Took},
@@ -78,8 +80,13 @@ func inMarket[V any](change func(b *book, a *account, id asset.ID, amount uint64
 			return values, err
 		}
 		b, a := accrued(leg, leg.Now), accounts.Get(leg, leg.Sender)
+		before := a
 		if values, err = change(&b, &a, id, sum.Amount); err != nil {
 			return values, err
+		}
+		leg.Moves(sum.Asset, leg.Sender)
+		if a.balances[id] > before.balances[id] {
+			a.leansOnCollateral(leg)
 		}
 		books.Set(leg, b)
 		accounts.Set(leg, leg.Sender, a)
@@ -188,6 +195,9 @@ func liquidate(leg *appkit.Leg, a struct {
 		return stake{}, err
 	}
 	rule.Credit(&sender.shares[seizedID], shares)
+	leg.Moves(a.Asset, leg.Sender)
+	leg.Moves(a.seized, leg.Sender)
+	leg.Moves(a.seized, a.borrower)
 	books.Set(leg, b)
 	accounts.Set(leg, a.borrower, borrower)
 	accounts.Set(leg, leg.Sender, sender)
@@ -216,6 +226,7 @@ func deposit(leg *appkit.Leg, a struct {
 	if err != nil {
 		return err
 	}
+	leg.Moves(a.Asset, a.to)
 	recipient := accounts.Get(leg, a.to)
 	rule.Credit(&recipient.balances[id], amount)
 	accounts.Set(leg, a.to, recipient)

@@ -9,14 +9,18 @@ import (
 	"tidewater.example/megablock/apps/internal/till"
 )
 
+// issuerRules are the first under which issuers control their assets here.
+const issuerRules = 3
+
 // App is the loyalty scheme.
 var App = appkit.App{
-	Name: "loyalty", Version: "3", Rules: 2, KitRules: 2, Genesis: till.Genesis(genesis),
-	Run: till.With(appkit.Methods{
+	Name: "loyalty", Version: "4", Rules: 3, KitRules: 2, PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
+	Run: till.With(issuerRules, appkit.Methods{
 		"visit":    registry.Method(cards, visit),
 		"purchase": registry.Returning(cards, purchase),
 		"redeem":   registry.Method(cards, redeem),
 		"assign":   registry.Method(cards, assign),
+		"seize":    appkit.Since(issuerRules, registry.Method(cards, seize)),
 	}).Run,
 	Schema: appkit.Schema{cards, till.Schema},
 }
@@ -58,6 +62,7 @@ func purchase(leg *appkit.Leg, c *card, portion appkit.Portion) (reward, error) 
 		back = appkit.MulDiv(amount, regularPercent, 100)
 	}
 	rule.Credit(&c.points, back)
+	leg.Moves(till.Asset, c.owner)
 	till.Credit(leg, amount-back)
 	return reward{back}, nil
 }
@@ -82,6 +87,12 @@ func assign(leg *appkit.Leg, c *card, a struct{ to appkit.Address }) error {
 	if err := rule.Only(leg, "owner", c.owner); err != nil {
 		return err
 	}
+	if c.points > 0 {
+		leg.Moves(till.Asset, c.owner)
+		leg.Moves(till.Asset, a.to)
+	}
 	c.owner = a.to
 	return nil
 }
+
+func seize(leg *appkit.Leg, c *card, _ struct{}) error { return till.Seize(leg, c.owner, &c.points) }

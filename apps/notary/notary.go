@@ -13,10 +13,13 @@ import (
 	"tidewater.example/megablock/apps/internal/till"
 )
 
+// issuerRules are the first under which issuers control their assets here.
+const issuerRules = 3
+
 // App is the notary.
 var App = appkit.App{
-	Name: "notary", Version: "3", Rules: 2, KitRules: 2, Genesis: till.Genesis(genesis),
-	Run: till.With(appkit.Methods{
+	Name: "notary", Version: "4", Rules: 3, KitRules: 2, PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
+	Run: till.With(issuerRules, appkit.Methods{
 		"stamp":   registry.Returning(books, stamp),
 		"certify": registry.Returning(books, certify),
 	}).Run,

@@ -13,10 +13,13 @@ import (
 	"tidewater.example/megablock/apps/internal/till"
 )
 
+// issuerRules are the first under which issuers control their assets here.
+const issuerRules = 3
+
 // App is the oracle.
 var App = appkit.App{
-	Name: "oracle", Version: "4", Rules: restrictable, KitRules: 2, Genesis: till.Genesis(genesis),
-	Run: till.With(appkit.Methods{
+	Name: "oracle", Version: "4", Rules: restrictable, KitRules: 2, PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
+	Run: till.With(issuerRules, appkit.Methods{
 		"report":  appkit.Method(report),
 		"fund":    registry.Method(feeds, fund),
 		"require": appkit.Returning(require),

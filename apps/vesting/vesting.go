@@ -10,14 +10,18 @@ import (
 	"tidewater.example/megablock/apps/internal/till"
 )
 
+// issuerRules are the first under which issuers control their assets here.
+const issuerRules = 3
+
 // App is the vesting service.
 var App = appkit.App{
-	Name: "vesting", Version: "3", Rules: 2, KitRules: 2, Genesis: till.Genesis(genesis),
-	Run: till.With(appkit.Methods{
+	Name: "vesting", Version: "4", Rules: 3, KitRules: 2, PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
+	Run: till.With(issuerRules, appkit.Methods{
 		"grant":   appkit.Method(create),
 		"fund":    owned.Method(grants, fund),
 		"release": owned.Method(grants, release),
 		"claim":   owned.Returning(grants, claim),
+		"seize":   appkit.Since(issuerRules, owned.Method(grants, seize)),
 	}).Run,
 	Query:  appkit.Queries{"vested": appkit.Answer(vested)}.Run,
 	Schema: appkit.Schema{grants.Schema(), till.Schema},
@@ -55,6 +59,7 @@ func create(leg *appkit.Leg, a struct {
 	if err != nil {
 		return err
 	}
+	leg.Moves(till.Asset, a.beneficiary)
 	_, err = grants.Create(leg, a.reference, owned.Never, grant{beneficiary: a.beneficiary, start: leg.Now, seconds: a.seconds, total: amount})
 	return err
 }
@@ -62,6 +67,7 @@ func create(leg *appkit.Leg, a struct {
 func fund(leg *appkit.Leg, o *owned.Object[grant], portion appkit.Portion) error {
 	amount, err := o.Take(leg, till.Asset, portion)
 	rule.Credit(&o.Value.total, amount)
+	leg.Moves(till.Asset, o.Value.beneficiary)
 	return err
 }
 
@@ -85,6 +91,14 @@ func claim(leg *appkit.Leg, o *owned.Object[grant], _ struct{}) (till.Paid, erro
 	paid := till.Pay(leg, appkit.Sub(g.released, g.claimed))
 	g.claimed = g.released
 	return paid, nil
+}
+
+// seize takes all that has not been claimed, vested or not.
+func seize(leg *appkit.Leg, o *owned.Object[grant], _ struct{}) error {
+	g := &o.Value
+	left := g.total - g.claimed
+	g.total, g.released = g.claimed, g.claimed
+	return till.Seize(leg, g.beneficiary, &left)
 }
 
 type progress struct {

@@ -11,10 +11,13 @@ import (
 	"tidewater.example/megablock/apps/internal/till"
 )
 
+// issuerRules are the first under which issuers control their assets here.
+const issuerRules = 3
+
 // App is the voting service.
 var App = appkit.App{
-	Name: "voting", Version: "3", Rules: 2, KitRules: 2, Genesis: till.Genesis(genesis),
-	Run: till.With(appkit.Methods{
+	Name: "voting", Version: "4", Rules: 3, KitRules: 2, PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
+	Run: till.With(issuerRules, appkit.Methods{
 		"signal":  registry.Method(polls, signal),
 		"vote":    registry.Method(polls, vote),
 		"restart": registry.Method(polls, restart),

@@ -42,6 +42,9 @@ func TestTheModelAgreesWithTheApplications(t *testing.T) {
 			if d.IntN(10) == 0 {
 				d.wait(pick(d, time.Second, time.Minute, time.Hour))
 			}
+			if d.IntN(100) == 0 {
+				d.run(t, pick(d, people[0], people[0], people[0], people[1]), d.orders()...)
+			}
 			d.run(t, pick(d, people[0], people[0], people[1], people[1], people[2]), d.transaction()...)
 		}
 	}
@@ -119,6 +122,7 @@ func (d *duel) open(t *testing.T) {
 	}
 	d.run(t, "bob", leg("auction", "collect", bob, n(1), n(1)), leg("auction", "sponsor", all))
 	d.payOutDeals(t)
+	d.seizeEverywhere(t)
 	d.run(t, "bob", leg("ledger", "withdraw", usd, n(500)), leg("exchange", "swap", n(0), usd, all, n(0)), leg("exchange", "sell", n(1), format.Text("EUR"), all, n(0)))
 	for range 101 {
 		d.run(t, "bob", leg("loyalty", "visit", n(0), n(1000)), leg("loyalty", "purchase", n(0), all))
@@ -142,6 +146,22 @@ func (d *duel) payOutDeals(t *testing.T) {
 		collect()
 		d.run(t, "carol", leg("escrow", end, payer, reference, reference))
 		collect()
+	}
+}
+
+// seizeEverywhere has Bob pay into each kind of object, and has the issuer take it.
+func (d *duel) seizeEverywhere(t *testing.T) {
+	leg, n, usd, all := modeltest.Leg, format.Uint, format.Text("USD"), format.Text("all")
+	alice, bob, id := d.real.Address("alice").Value(), d.real.Address("bob").Value(), format.Uint(900)
+	for app, c := range map[string]struct{ pay, seize format.Leg }{
+		"escrow":   {leg("escrow", "fund", alice, id, alice, alice, all), leg("escrow", "seize", alice, id, usd)},
+		"auction":  {leg("auction", "bid", alice, id, all), leg("auction", "seize", alice, id)},
+		"invoices": {leg("invoices", "pay", alice, id, all), leg("invoices", "seize", alice, id)},
+		"vesting":  {leg("vesting", "grant", id, bob, n(60), all), leg("vesting", "seize", bob, id)},
+		"loyalty":  {leg("loyalty", "purchase", id, all), leg("loyalty", "seize", id)},
+	} {
+		d.run(t, "bob", leg("ledger", "withdraw", usd, n(500)), c.pay)
+		d.run(t, "alice", leg("ledger", "warrant", usd), c.seize, leg(app, "sponsor", all), leg("ledger", "heed"))
 	}
 }
 
@@ -183,6 +203,26 @@ func (d *duel) transaction() []format.Leg {
 		legs = append(legs, format.Leg{App: "ledger", Call: format.EncodeCall("deposit", to, format.Text(asset), format.Text("all"))})
 	case 3:
 		legs = append(legs, d.leg(pick(d, d.methods...)))
+	}
+	if strings.HasPrefix(words[1], "seize") || words[1] == "unwind" || d.IntN(50) == 0 {
+		legs = slices.Concat([]format.Leg{d.leg([]string{"ledger", "warrant", "asset"})}, legs, []format.Leg{modeltest.Leg("ledger", "heed")})
+	}
+	return legs
+}
+
+// orders returns a bundle that changes a policy, in nearly all applications. It more often lifts a bar than sets one.
+func (d *duel) orders() (legs []format.Leg) {
+	for range 1 + d.IntN(4) {
+		order := pick(d, "unfreeze asset @a", "unfreeze asset @a", "unfreeze asset @a", "allow asset @a", "resume asset", "unrestrict asset")
+		if d.IntN(8) == 0 {
+			order = pick(d, "freeze asset @a", "freeze asset @a", "disallow asset @a", "pause asset", "restrict asset")
+		}
+		legs = append(legs, d.leg(strings.Fields("ledger "+order)))
+	}
+	for _, app := range slices.Backward(apps.Names()) {
+		if d.IntN(50) > 0 {
+			legs = append(legs, modeltest.Leg(app, "heed"))
+		}
 	}
 	return legs
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater.example/megablock/apps/exchange"
 	"tidewater.example/megablock/client"
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
@@ -35,7 +36,7 @@ func TestANewNetworkHasACouncilWithNoStepByHand(t *testing.T) {
 	}
 	Start(n.Nodes...)
 	AwaitReady(n.Nodes...)
-	if c := n.AwaitCharter(HasEveryOperator); c.Applications[1].Rules != 2 || c.Operators[0].Key != format.AddressOf(cold) {
+	if c := n.AwaitCharter(HasEveryOperator); c.Applications[1].Rules != exchange.App.Rules || c.Operators[0].Key != format.AddressOf(cold) {
 		t.Errorf("the charter is %+v", c)
 	}
 

@@ -94,6 +94,12 @@ func TestTheBondGuide(t *testing.T) {
 	follow(t, "../../docs/use/guide-bond.md", "../../examples/bonds/main.go")
 }
 
+func TestTheIssuersGuide(t *testing.T) {
+	Need(t, "bash")
+	TakeSlot(t)
+	follow(t, "../../docs/use/issuers.md")
+}
+
 func TestTheClientGuide(t *testing.T) {
 	Need(t, "bash", "curl", "jq", "node")
 	TakeSlot(t)

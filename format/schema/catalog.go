@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"slices"
 	"strings"
 
 	"tidewater.example/megablock/format"
@@ -17,13 +16,9 @@ type Catalog struct {
 
 // Issuer returns the name of the application that issues an asset, or "".
 func (c Catalog) Issuer(asset string) string {
-	for _, app := range c.Genesis.Applications {
-		if slices.Contains(app.Issues, asset) {
-			return app.Name
-		}
-	}
-	if _, ok := c.Genesis.Part(format.IssuerOf(asset)); ok {
-		return format.IssuerOf(asset)
+	issuer := c.Genesis.IssuerOf(asset)
+	if _, ok := c.Genesis.Part(issuer); ok {
+		return issuer
 	}
 	return ""
 }

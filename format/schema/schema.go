@@ -103,6 +103,18 @@ func (s *Schema) HasAgenda() bool {
 	return found && !method.Untyped && len(method.Arguments)+len(query.Arguments) == 0 && len(query.Values) > 0 && query.Values[0].Type == Bool
 }
 
+// Heed names the method with which an application takes the issuers' orders in a purse, such as a freeze.
+const Heed = "heed"
+
+// Heeds reports whether there is a method [Heed] without arguments. The schema may be nil.
+func (s *Schema) Heeds() bool {
+	if s == nil {
+		return false
+	}
+	method, found := s.Methods.Find(Heed)
+	return found && !method.Untyped && len(method.Arguments) == 0
+}
+
 // UnitTime is the unit of a time in Unix seconds.
 const UnitTime = "time"
 

@@ -68,8 +68,9 @@ func Genesis(rest func(g *appkit.Genesis, operator appkit.Address)) func(*appkit
 	}
 }
 
-// With adds the till's own methods, sponsor and sweep, to an application's.
-func With(methods appkit.Methods) appkit.Methods {
+// With adds the till's own methods to an application's, given its [appkit.App.PolicyRules].
+func With(policyRules uint64, methods appkit.Methods) appkit.Methods {
+	methods["seize_till"] = appkit.Since(policyRules, appkit.Method(seizeTill))
 	methods["sponsor"], methods["sweep"] = appkit.Method(sponsor), appkit.Method(sweep)
 	return methods
 }
@@ -114,8 +115,26 @@ func payOut(leg *appkit.Leg, amount uint64) error {
 		return err
 	}
 	cell.Set(leg, b)
+	leg.Moves(Asset, b.operator)
 	leg.Give(Asset, amount)
 	return nil
+}
+
+// Seize gives all of an amount to the purse under the issuer's warrant, and leaves zero in its place.
+func Seize(leg *appkit.Leg, owner appkit.Address, held *uint64) error {
+	amount := *held
+	*held = 0
+	if err := leg.Seize(owner, Asset, amount); err != nil || amount > 0 {
+		return err
+	}
+	return appkit.Reject(rule.Funds, "there is nothing to seize")
+}
+
+func seizeTill(leg *appkit.Leg, _ struct{}) error {
+	b := cell.Get(leg)
+	err := Seize(leg, b.operator, &b.balance)
+	cell.Set(leg, b)
+	return err
 }
 
 // These arguments are no structs, since a field's name would enter the reason for a malformed call, which is hashed.

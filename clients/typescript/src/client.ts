@@ -5,7 +5,7 @@ import type { Charter, Genesis } from "./format/genesis.js";
 import { chargeOf, openingsOf, priceOf, rowsNeeded } from "./format/price.js";
 import { decodeOutputs, nodePart, type Outcome, type Output } from "./format/results.js";
 import { hasUsed } from "./format/row.js";
-import { assemble, type Body, decodeTransaction, doTheSame, encodeBody, expiryOf, maxKeyBytes, memoBytes, type SignedTransaction } from "./format/transaction.js";
+import { assemble, type Body, decodeTransaction, doTheSame, encodeBody, expiryOf, type Leg, leg, maxKeyBytes, maxLegs, memoBytes, type SignedTransaction } from "./format/transaction.js";
 import type { Address } from "./format/values.js";
 import { Outcome_Status } from "./gen/megablock/api/v1/api_pb.js";
 import { callMs, Chain } from "./net/chain.js";
@@ -28,6 +28,8 @@ import { type Megablock, Pages, verifyOrdered } from "./verify/megablock.js";
 import { verifyRead } from "./verify/state.js";
 import { type Receipt, Verifier } from "./verify/verifier.js";
 
+/** A purse has room for so many obligations. */
+const maxOrders = 8;
 const readMs = 20_000;
 const readHedgeMs = 500;
 /** A megablock may be slow because it is large. */
@@ -427,6 +429,27 @@ export class Client {
       pages = await this.#ask(left(), megablockHedgeMs, async (node, signal) => before.with((await ask(node, where, signal)).megablock, signal), true);
     }
     return { ...pages.megablock, height: pages.height };
+  }
+
+  /**
+   * The bundles that put an issuer's orders into force, such as the leg `ledger freeze USD @bob`. Each has the orders, and a leg `heed` for
+   * each application that has that method. There is one unless that makes too many legs. `unbound` are the applications that cannot heed.
+   */
+  async heeded(orders: Leg[], limits: Limits = {}): Promise<{ bundles: Leg[][]; unbound: string[] }> {
+    const issuer = orders.at(0)?.application ?? "";
+    wellFormed(orders.length >= 1 && orders.length <= maxOrders && orders.every(({ application }) => application === issuer),
+      `give 1 to ${maxOrders} orders, all for the application that issues the asset`);
+    await this.sync(limits);
+    const [others, unbound, bundles]: [Leg[], string[], Leg[][]] = [[], [], []];
+    for (const { name, singlesOnly, suspended } of this.#verifier.charterAt(this.height + 1).applications) {
+      if (name === issuer || singlesOnly) continue;
+      const heed = suspended ? undefined : (await this.schema(name, limits)).schema.methods?.find((method) => method.name === "heed");
+      if (heed && !heed.untyped && !heed.arguments?.length) others.push(leg(name, "heed"));
+      else unbound.push(name);
+    }
+    do bundles.push([...orders, ...others.splice(0, maxLegs - orders.length - 1), leg(issuer, "heed")]);
+    while (others.length > 0);
+    return { bundles, unbound };
   }
 
   /** An application's schema. It is verified if the charter holds its hash. */

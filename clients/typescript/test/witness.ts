@@ -86,6 +86,10 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
     const receipts = await Promise.all(transactions.map((transaction) => c.send(bytes(transaction))));
     return { applied: receipts.filter(({ outcome }) => outcome.status === "applied").length, mostWaiting };
   },
+  order: async (seed: string, method: string, asset: string, c: Client = client()) => {
+    const { bundles, unbound } = await c.heeded([leg("ledger", method, asset)], patient);
+    return [bundles.length, bundles[0].length, unbound, (await c.submit({ key: new Key(bytes(seed)), legs: bundles[0] })).outcome.status];
+  },
   schema: (application: string) => client().schema(application),
   history: (account: string, cursor: string) => client().history({ account: new Address(bytes(account)) }, { cursor }),
   wholeHistory: async (account: string, newestFirst: boolean, limit: number, c: Client = client()) => {

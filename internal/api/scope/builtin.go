@@ -5,8 +5,8 @@ import "maps"
 // builtIn is what the built-in applications share unless the operator says otherwise: their terms,
 // their totals, and the directories that exist to be looked at. Nothing here is one account's money.
 var builtIn = Shared{
-	"ledger":   {"asset", "issued", "issuer", "supply"},
-	"exchange": {"pool", "quote"},
+	"ledger":   {"asset", "issued", "issuer", "registrar", "supply"},
+	"exchange": {"created", "pool", "quote"},
 	"lending":  {"market", "markets", "operator"},
 	"names":    {"max_tip", "name", "resolve"},
 	"escrow":   {"max_tip"},

@@ -111,8 +111,11 @@ func (s *Scope) isOwn(v format.Value) bool {
 	return v.Kind == format.KindAddress && s.accounts[v.Address()]
 }
 
+// policyTable says, in any application on the kit, whether an asset is paused or restricted. That binds every member.
+const policyTable = "issuer_policy"
+
 func (s *Scope) shares(application string, e schema.Entry) bool {
-	return slices.Contains(s.shared[application], e.Name)
+	return e.Name == policyTable || slices.Contains(s.shared[application], e.Name)
 }
 
 // entryOf returns the entry that a key or a call names, if it has that entry's arguments.

@@ -34,9 +34,10 @@ func (s stake) compare(other stake) int {
 	return cmp.Or(strings.Compare(s.asset, other.asset), cmp.Compare(s.holder, other.holder))
 }
 
-// issued counts the assets that applications make under their own names: see [format.IssuerOf].
+// issued counts the assets that applications make after the genesis: see [genesis.Genesis.IssuerOf].
 type issued struct {
 	issuers Set              // those that may, under the charter
+	plain   bool             // it lets the first issuer make assets whose names have no hyphen
 	forSale bool             // it lets a bundle buy holdings
 	amounts map[stake]uint64 // none is zero
 	stakes  [format.MaxApps]uint16
@@ -44,7 +45,7 @@ type issued struct {
 
 // Under returns the holdings for a height that a charter governs. Only from rules 1 on does an application issue under its name.
 func (h Holdings) Under(c *genesis.Charter) Holdings {
-	h.issued.issuers, h.issued.forSale = 0, c.Format >= genesis.Format3
+	h.issued.issuers, h.issued.forSale, h.issued.plain = 0, c.Format >= genesis.Format3, c.Format >= genesis.Format4
 	for part, tenant := range c.Applications {
 		if tenant.Rules > 0 {
 			h.issued.issuers = h.issued.issuers.With(format.Part(part))
@@ -54,9 +55,15 @@ func (h Holdings) Under(c *genesis.Charter) Holdings {
 }
 
 func (h *Holdings) issuerOf(asset string) (format.Part, bool) {
-	name := format.IssuerOf(asset)
+	name := genesis.IssuerAmong(h.apps, asset)
 	part := slices.IndexFunc(h.apps, func(app genesis.Application) bool { return app.Name == name })
 	return format.Part(part), part >= 0
+}
+
+// maker is issuerOf under the rules of the height.
+func (h *Holdings) maker(asset string) (format.Part, bool) {
+	issuer, known := h.issuerOf(asset)
+	return issuer, known && (h.issued.plain || format.IssuerOf(asset) != "")
 }
 
 func (h *Holdings) setStake(s stake, amount uint64) {
@@ -78,7 +85,7 @@ func (h *Holdings) setStake(s stake, amount uint64) {
 // moveIssued changes an application's holding of an asset that the genesis does not list, and reports whether it may.
 func (r *run) moveIssued(part format.Part, asset string, out, in uint64) bool {
 	h := r.holdings
-	issuer, known := h.issuerOf(asset)
+	issuer, known := h.maker(asset)
 	if known = known && h.issued.issuers.Has(issuer); !known || issuer == part {
 		return known
 	}
@@ -113,7 +120,7 @@ func (h *Holdings) sells(issuer format.Part) bool {
 // overflow says why an application could not take in an asset.
 func (h *Holdings) overflow(part format.Part, asset string) string {
 	_, listed := h.assets[asset]
-	if issuer, known := h.issuerOf(asset); known && !listed && h.sells(issuer) && h.issued.amounts[stake{asset, part}] == 0 {
+	if issuer, known := h.maker(asset); known && !listed && h.sells(issuer) && h.issued.amounts[stake{asset, part}] == 0 {
 		return fmt.Sprintf("a new holding of %s takes %d bytes of bought growth", asset, HoldingGrowth)
 	}
 	return fmt.Sprintf("%s cannot hold more %s", h.apps[part].Name, asset)

@@ -20,7 +20,7 @@ export interface Charter {
   /** By slot. One without power has no say. */
   validators: Validator[];
   /** `schema` is the hash of the application's schema, if the charter has one. */
-  applications: { name: string; singlesOnly: boolean; schema?: Uint8Array; legPrice: bigint }[];
+  applications: { name: string; singlesOnly: boolean; suspended: boolean; schema?: Uint8Array; legPrice: bigint }[];
   /** In credit: of a signed byte, a byte of growth, a node leg, and a row. */
   prices: { byte: bigint; growth: bigint; node: bigint; row: bigint };
   /** The council, its nominee, the operators and the node keys, whose node legs are free. */
@@ -115,7 +115,7 @@ export function parseGenesis(file: string): Genesis {
 
   return {
     hash: format ? hash(outer.done()) : inner, format: 1, firstFormat: Number(format), start: 0, network: text(g.network), window: Number(whole(g.window)), blockIntervalMs: Number(interval) / 1e6,
-    validators, applications: applications.map((a) => ({ name: text(a.name), singlesOnly: a.singles_only === "true", legPrice: 0n })),
+    validators, applications: applications.map((a) => ({ name: text(a.name), singlesOnly: a.singles_only === "true", suspended: false, legPrice: 0n })),
     prices: { byte: 0n, growth: 0n, node: 0n, row: 0n }, governors: [], additions: new Map(),
   };
 }
@@ -133,9 +133,9 @@ export function decodeCharter(bytes: Uint8Array): Charter & { previous: Uint8Arr
       return { name, power, consensusKey, nodeKey, api };
     });
     const applications = r.list(() => {
-      const [name, singlesOnly, , , , , schema, , [, , legPrice]] =
+      const [name, singlesOnly, , , , , schema, suspended, [, , legPrice]] =
         [r.name(), r.bool(), r.list(() => r.name()), r.list(() => [r.name(), r.uint()]), r.bytes(), r.uint(), r.raw(32), r.bool(), uints(6)];
-      return { name, singlesOnly, schema: schema.some(Boolean) ? schema : undefined, legPrice };
+      return { name, singlesOnly, suspended, schema: schema.some(Boolean) ? schema : undefined, legPrice };
     });
     const [byte, growth, row] = uints(4);
     r.bytes(); // the cashier

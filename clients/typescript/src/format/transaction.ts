@@ -5,7 +5,7 @@ import { compare, decode, hash, hex, type Reader, tag, utf8, Writer, zeros } fro
 import { type Path, readPath, writePath } from "./merkle.js";
 import { Address, decodeValues, showCall, showValue, unpadded, type Value, writeValue } from "./values.js";
 
-const maxLegs = 16;
+export const maxLegs = 16;
 const maxBytes = 128 << 10;
 const maxSeals = 32;
 const maxFeeds = 64;

@@ -42,6 +42,7 @@ func foundLedger(app *application) {
 	tallies := func() bool { return app.rules >= 3 || app.model.format >= 4 }
 	credit := func(from, to format.Address, asset int, amount uint64) {
 		a := accounts.get(to)
+		app.model.leg.moves(asset, to)
 		if raise(&a.Balances[asset], amount); from == to {
 			from = nobody
 		}
@@ -52,6 +53,7 @@ func foundLedger(app *application) {
 	}
 	charge := func(from, to format.Address, asset int, amount uint64) {
 		a := accounts.get(from)
+		app.model.leg.moves(asset, from)
 		if debit(&a.Balances[asset], amount); tallies() {
 			a.tally(asset, amount, 1, to)
 		}
@@ -80,6 +82,14 @@ func foundLedger(app *application) {
 		raise(&total[asset], amount)
 		supply.store(total)
 		credit(l.sender, l.address(0), asset, amount)
+	})
+	foundOrders(app, issuer)
+	app.onIssuers("seize @from asset amount", func(l *leg) {
+		amount, asset, by := l.positive(2), l.currency(1, "no_warrant"), l.sender
+		if l.seize(l.address(0), asset, amount); by == l.address(0) {
+			by = nobody
+		}
+		charge(l.address(0), by, asset, amount)
 	})
 	app.on("burn asset amount", func(l *leg) {
 		amount, asset, total := l.positive(1), l.currency(0, "denied"), supply.load()

@@ -45,21 +45,34 @@ func (s Amounts) String() string {
 func each(amount uint64) Amounts    { return Amounts{amount, amount, amount, amount} }
 func dollars(amount uint64) Amounts { return Amounts{usd: amount} }
 
-// A Purse holds coins, and the only obligations there are: flash loans.
-type Purse struct{ Coins, Loans Amounts }
+// A Purse holds coins, and the only obligations there are: flash loans, and the issuer's orders.
+type Purse struct {
+	Coins, Loans Amounts
+	orders       []order // which are replaced, and never changed
+}
 
-// Matches reports whether a real purse holds the same coins and as many loans.
+func (p Purse) obligations() int {
+	count := len(p.orders)
+	for _, loan := range p.Loans {
+		count += int(min(loan, 1))
+	}
+	return count
+}
+
+// Matches reports whether a real purse holds the same coins and as many obligations.
 // An obligation's terms are for its issuer alone.
 func (p Purse) Matches(real format.Purse) bool {
-	coins, loans := 0, 0
+	coins := 0
 	for a, asset := range Assets {
 		if real.Amount(asset) != p.Coins[a] {
 			return false
 		}
-		coins, loans = coins+int(min(p.Coins[a], 1)), loans+int(min(p.Loans[a], 1))
+		coins += int(min(p.Coins[a], 1))
 	}
-	foreign := slices.ContainsFunc(real.Obligations, func(o format.Obligation) bool { return o.Issuer != "lending" })
-	return len(real.Coins) == coins && len(real.Obligations) == loans && !foreign
+	foreign := slices.ContainsFunc(real.Obligations, func(o format.Obligation) bool {
+		return o.Issuer != "lending" && (o.Issuer != "ledger" || p.orders == nil)
+	})
+	return len(real.Coins) == coins && len(real.Obligations) == p.obligations() && !foreign
 }
 
 // A method is one row of an application's table of methods.
@@ -109,6 +122,8 @@ func kindOf(word string) func(format.Value) bool {
 
 // A leg is the call that is running. Its methods take an argument's index.
 type leg struct {
+	app    *application
+	barred bool // by the policy of an asset that it moves
 	sender format.Address
 	height uint64
 	now    uint64
@@ -140,7 +155,7 @@ func (l *leg) run(app *application, call []byte) (code string) {
 			panic(thrown)
 		}
 	}()
-	l.values, l.events = l.values[:0], l.events[:0]
+	l.values, l.events, l.app, l.barred = l.values[:0], l.events[:0], app, false
 	name, rest, err := format.CutMethod(call)
 	for l.args = l.args[:0]; err == nil && len(rest) > 0; {
 		var arg format.Value
@@ -149,7 +164,7 @@ func (l *leg) run(app *application, call []byte) (code string) {
 	}
 	require(err == nil, "malformed")
 	m, known := app.methods[name]
-	require(known && app.rules >= m.since, "unknown_method")
+	require(known && app.has(m.since), "unknown_method")
 	l.serial = 0
 	if last := len(m.kinds); m.numbered && app.rules >= 4 && len(l.args) == last+1 && l.args[last].Kind == format.KindUint {
 		l.args, l.serial = l.args[:last], l.args[last].Uint
@@ -159,6 +174,7 @@ func (l *leg) run(app *application, call []byte) (code string) {
 		require(fits(l.args[i]), "malformed")
 	}
 	m.run(l)
+	require(!l.barred, "barred")
 	return ""
 }
 
@@ -209,12 +225,14 @@ func (l *leg) returnsSum(asset int, n uint64) uint64 {
 func (l *leg) take(asset int, n uint64) uint64 {
 	require(0 < n && n <= l.purse.Coins[asset], "purse")
 	l.purse.Coins[asset] -= n
+	l.moves(asset, l.sender)
 	return n
 }
 
 func (l *leg) give(asset int, n uint64) {
 	require(l.purse.Coins[asset]+n >= n, "purse")
 	l.purse.Coins[asset] += n
+	l.moves(asset, l.sender)
 }
 
 func debit(balance *uint64, amount uint64) {

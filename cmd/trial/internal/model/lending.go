@@ -80,6 +80,18 @@ func (v *visit) withdraw(l *leg) {
 	require(v.markets.within(v.account, 75), "unhealthy")
 }
 
+// leaning is the steps of a method that draws cash, and then moves the collateral of a sender with debts.
+func leaning(steps func(*visit, *leg)) func(*visit, *leg) {
+	return func(v *visit, l *leg) {
+		steps(v, l)
+		for asset, shares := range v.account.Shares {
+			if shares > 0 && v.account.Scaled != (Amounts{}) {
+				l.moves(asset, l.sender)
+			}
+		}
+	}
+}
+
 func (v *visit) borrow(l *leg) {
 	m := v.market()
 	v.drawCash()
@@ -128,8 +140,8 @@ func foundLending(app *application) {
 		operator: newCell(app, "operator", app.model.operator, nil),
 	}
 	app.on("supply asset amount", x.visit(0, (*visit).supply))
-	app.on("withdraw asset amount", x.visit(0, (*visit).withdraw))
-	app.on("borrow asset amount", x.visit(0, (*visit).borrow))
+	app.on("withdraw asset amount", x.visit(0, leaning((*visit).withdraw)))
+	app.on("borrow asset amount", x.visit(0, leaning((*visit).borrow)))
 	app.on("repay asset amount", x.visit(0, (*visit).repay))
 	app.on("liquidate @borrower asset amount seizedAsset", x.visit(1, x.liquidate))
 	app.on("price asset price", func(l *leg) {
@@ -142,6 +154,7 @@ func foundLending(app *application) {
 	app.on("deposit @to asset portion", func(l *leg) {
 		asset, account := l.asset(1), x.accounts.get(l.address(0))
 		raise(&account.Balance[asset], l.portion(2, asset))
+		l.moves(asset, l.address(0))
 		x.accounts.set(l.address(0), account)
 	})
 	app.on("payout asset amount", func(l *leg) {
@@ -157,6 +170,20 @@ func foundLending(app *application) {
 		raise(&l.purse.Loans[asset], amount)
 	})
 	app.on("settle asset least", x.settle)
+	app.onIssuers("seize @from asset amount", func(l *leg) {
+		asset, amount, account := l.asset(1), l.positive(2), x.accounts.get(l.address(0))
+		l.seize(l.address(0), asset, amount)
+		debit(&account.Balance[asset], amount)
+		x.accounts.set(l.address(0), account)
+	})
+	app.onIssuers("unwind @from asset amount", func(l *leg) {
+		v := visit{x.markets.load(), x.accounts.get(l.address(0)), l.asset(1), l.positive(2)}
+		l.warranted(1)
+		v.markets.accrue(l.now)
+		v.withdraw(l)
+		x.markets.store(v.markets)
+		x.accounts.set(l.address(0), v.account)
+	})
 }
 
 // visit makes one of the first five methods, whose asset and amount are the
@@ -167,6 +194,7 @@ func (x lending) visit(first int, steps func(*visit, *leg)) func(*leg) {
 		*v = visit{x.markets.load(), x.accounts.get(l.sender), l.asset(first), l.positive(first + 1)}
 		v.markets.accrue(l.now)
 		steps(v, l)
+		l.moves(v.asset, l.sender)
 		x.markets.store(v.markets)
 		x.accounts.set(l.sender, v.account)
 	}
@@ -184,6 +212,7 @@ func (x lending) liquidate(v *visit, l *leg) {
 	shares := l.returns(floor(worth, from.Shares, from.value()))
 	debit(&debtor.Shares[seized], shares)
 	raise(&v.account.Shares[seized], shares)
+	l.moves(seized, l.sender, address)
 	x.accounts.set(address, debtor)
 }
 

@@ -71,6 +71,8 @@ type application struct {
 	tables  []store
 	issuer  bool
 	rules   uint64
+
+	policies policies
 	// books is the worth of all its records, and holdings what has come in
 	// through purses, which is all that a node knows.
 	books, holdings Amounts
@@ -107,6 +109,7 @@ func New(g *genesis.Genesis, accounts []format.Address) (*Model, error) {
 		}
 		m.apps[i] = app
 		founder.found(app)
+		foundPolicies(app)
 	}
 	if err := m.audit(); err != nil {
 		return nil, fmt.Errorf("model: at genesis, %w", err)
@@ -191,7 +194,7 @@ func (m *Model) runLegs(tx *format.Tx) format.Outcome {
 		}
 	}
 	switch last := len(legs) - 1; {
-	case purse.Loans != Amounts{}:
+	case purse.obligations() > 0:
 		return format.Reject(last, format.CodeUnpaidObligation, "")
 	case purse.Coins != Amounts{}:
 		return format.Reject(last, format.CodePurseNotEmpty, "")

@@ -31,6 +31,7 @@ func foundEscrow(app *application) {
 	app.on("fund @payer reference @payee @arbiter portion serial", deals.update(func(l *leg, d *deal) bool {
 		mayPayIn(l, d)
 		raise(&d.Held, l.portion(4, usd))
+		l.moves(usd, d.Payer)
 		return true
 	}))
 	app.on("release @payer reference serial", deals.update(func(l *leg, d *deal) bool {
@@ -49,6 +50,7 @@ func foundEscrow(app *application) {
 		mayCollect(l, d)
 		require(d.Held != 0, "funds")
 		l.give(usd, l.returns(d.Held))
+		l.moves(usd, d.Payer)
 		d.Held = 0
 		return true
 	}))
@@ -71,6 +73,7 @@ func foundEscrow(app *application) {
 		id, asset := pledgeID{ownedID{l.address(0), l.uint(1)}, l.text(4)}, slices.Index(Assets[:], l.text(4))
 		require(asset >= 0, "purse")
 		pledges.set(id, pledge{add(pledges.get(id).Amount, l.portion(5, asset))})
+		l.moves(asset, d.Payer)
 		return true
 	}))
 	app.on("claim @payer reference asset serial", deals.update(func(l *leg, d *deal) bool {
@@ -79,7 +82,20 @@ func foundEscrow(app *application) {
 		held, present := pledges.lookup(id)
 		require(present, "funds")
 		l.give(l.asset(2), l.returns(held.Amount))
+		l.moves(l.asset(2), d.Payer)
 		pledges.delete(id)
+		return true
+	}))
+	app.onIssuers("seize @payer reference asset serial", deals.update(func(l *leg, d *deal) bool {
+		asset, id, owner := l.warranted(2), pledgeID{ownedID{l.address(0), l.uint(1)}, l.text(2)}, d.Payer
+		held := pledges.get(id).Amount
+		if pledges.delete(id); asset == usd {
+			held, d.Held = add(held, d.Held), 0
+		}
+		if d.State == released {
+			owner = d.Payee
+		}
+		l.seize(owner, asset, held)
 		return true
 	}))
 }
@@ -102,6 +118,7 @@ func foundAuction(app *application) {
 	app.on("bid @seller reference portion serial", lots.update(func(l *leg, o *lot) bool {
 		require(l.now < o.End, "closed")
 		n := l.portion(2, usd)
+		l.moves(usd, o.Seller)
 		if raise(&o.Held, n); n > o.Best {
 			l.emit("overtook", o.Leader.Value(), format.Uint(o.Best))
 			o.Leader, o.Best = l.sender, n
@@ -114,6 +131,10 @@ func foundAuction(app *application) {
 		require(o.Held != 0, "funds")
 		l.give(usd, l.returns(o.Held))
 		o.Held = 0
+		return true
+	}))
+	app.onIssuers("seize @seller reference serial", lots.update(func(l *leg, o *lot) bool {
+		l.seizeAll(o.Seller, &o.Held)
 		return true
 	}))
 }
@@ -137,6 +158,7 @@ func foundInvoices(app *application) {
 		require(n <= i.Due, "limit")
 		i.Due = l.returns(i.Due - n)
 		raise(&i.Held, n)
+		l.moves(usd, i.Seller)
 		return true
 	}))
 	app.on("waive @seller reference amount serial", invoices.update(func(l *leg, i *invoice) bool {
@@ -152,6 +174,10 @@ func foundInvoices(app *application) {
 		i.Held = 0
 		return i.Due != 0
 	}))
+	app.onIssuers("seize @seller reference serial", invoices.update(func(l *leg, i *invoice) bool {
+		l.seizeAll(i.Seller, &i.Held)
+		return i.Due != 0
+	}))
 }
 
 func foundVesting(app *application) {
@@ -164,9 +190,11 @@ func foundVesting(app *application) {
 		func(g grant) Amounts { return dollars(g.Total - g.Claimed) })
 	app.on("grant reference @beneficiary seconds portion", func(l *leg) {
 		grants.create(l, 0, grant{Beneficiary: l.address(1), Start: l.now, Seconds: l.positive(2), Total: l.portion(3, usd)})
+		l.moves(usd, l.address(1))
 	})
 	app.on("fund @grantor reference portion", grants.update(func(l *leg, g *grant) bool {
 		raise(&g.Total, l.portion(2, usd))
+		l.moves(usd, g.Beneficiary)
 		return true
 	}))
 	app.on("release @grantor reference tip", grants.update(func(l *leg, g *grant) bool {
@@ -180,6 +208,11 @@ func foundVesting(app *application) {
 		require(g.Released > g.Claimed, "funds")
 		l.give(usd, l.returns(g.Released-g.Claimed))
 		g.Claimed = g.Released
+		return true
+	}))
+	app.onIssuers("seize @grantor reference", grants.update(func(l *leg, g *grant) bool {
+		l.seize(g.Beneficiary, usd, g.Total-g.Claimed)
+		g.Total, g.Released = g.Claimed, g.Claimed
 		return true
 	}))
 }
@@ -314,6 +347,7 @@ func foundLoyalty(app *application) {
 		}
 		back := l.returns(floor(n, percent, 100))
 		raise(&c.Points, back)
+		l.moves(usd, c.Owner)
 		till.receive(n - back)
 	}))
 	app.on("redeem id amount", update(cards, func(l *leg, c *card) {
@@ -323,6 +357,10 @@ func foundLoyalty(app *application) {
 	}))
 	app.on("assign id @to", update(cards, func(l *leg, c *card) {
 		require(l.sender == c.Owner, "denied")
+		if c.Points > 0 {
+			l.moves(usd, c.Owner, l.address(1))
+		}
 		c.Owner = l.address(1)
 	}))
+	app.onIssuers("seize id", update(cards, func(l *leg, c *card) { l.seizeAll(c.Owner, &c.Points) }))
 }

@@ -24,6 +24,11 @@ func newTill(app *application) till {
 		require(l.sender == t.load().Operator, "denied")
 		t.pay(l, amount)
 	})
+	app.onIssuers("seize_till", func(l *leg) {
+		record := t.load()
+		l.seizeAll(record.Operator, &record.Balance)
+		t.store(record)
+	})
 	return t
 }
 
@@ -37,6 +42,7 @@ func (t till) pay(l *leg, amount uint64) {
 	record := t.load()
 	debit(&record.Balance, amount)
 	t.store(record)
+	l.moves(usd, record.Operator)
 	l.give(usd, amount)
 }
 

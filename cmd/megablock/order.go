@@ -1,0 +1,55 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/client"
+)
+
+func (c *cli) orderCommand() *cobra.Command {
+	var flags signingFlags
+	var part int
+	cmd := c.asks(&cobra.Command{
+		Use:   "order --from ISSUER APPLICATION METHOD ASSET [@ACCOUNT] [, ...]",
+		Short: "As an asset's issuer: freeze an account, pause the asset, or keep a list of who may hold it",
+		Long: `It sends a bundle in which every application takes the orders, so they hold everywhere from one height on.
+The ledger's orders are freeze, unfreeze, allow and disallow, with an asset and an account, and
+pause, resume, restrict and unrestrict, with an asset. Only allowed accounts can move an asset that is restricted.
+Repeating an order does no harm, and brings it to applications that were added or upgraded since.`,
+		Example: `  megablock order --from alice ledger freeze USD @bob
+  megablock order --from alice ledger allow JPY @bob, ledger restrict JPY`,
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: c.completeLegs,
+	}, func(ctx context.Context, s *session, args []string) (view, error) {
+		orders, feeds, actors, err := s.readTransaction(ctx, args)
+		if err != nil {
+			return nil, err
+		}
+		if len(feeds) > 0 || slices.ContainsFunc(actors, func(actor string) bool { return actor != "" }) {
+			return nil, errors.New("an order acts for --from, and takes no value of another leg")
+		}
+		bundles, unbound, err := s.Heeded(ctx, client.ReadOptions{}, orders...)
+		if err != nil {
+			return nil, err
+		}
+		if len(bundles) == 1 {
+			part = max(part, 1)
+		}
+		if part < 1 || part > len(bundles) {
+			return nil, withStatus(exitUsage, fmt.Errorf("on this network these orders take %d bundles: send each, with --part 1 to --part %[1]d", len(bundles)))
+		}
+		if len(unbound) > 0 {
+			c.note("the orders do not bind these applications, which are suspended or have no method heed: %s", strings.Join(unbound, ", "))
+		}
+		return c.deliver(ctx, s, flags, bundles[part-1])
+	})
+	flags.register(c, cmd)
+	cmd.Flags().IntVar(&part, "part", 0, "which bundle to send, by its `number`, if the network has too many applications for one")
+	return cmd
+}

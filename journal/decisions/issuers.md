@@ -1,0 +1,34 @@
+# An issuer controls its money
+
+**The problem.** A trial as a new consortium froze a bank in its own application, and the bank still moved that asset in the ledger. The ledger had no freeze even for its own currencies, no currency could be added, and the exchange had six fixed pools.
+
+## Where the policy lives
+
+| Option | Why not |
+|---|---|
+| In the node's state, and sent to each application with every call | A segment runs under the terms of the height that ordered it, however late. So the node would keep each version of every list for its backlog, its replays and its snapshots, and the protocol would carry lists of any length. |
+| In the ledger alone, with a check by the node on each purse | A trade within the exchange has no purse. |
+| A copy in each application, which checks the issuer's key itself | Each would have to learn who issues a new currency, which is the same problem. |
+| A copy in each, changed by a leg that reads its bundle's context | Every leg of every bundle would carry all its bundle's calls. |
+| **A copy in each, changed by an order in the purse** | Chosen. The node already lets only its issuer add or remove an obligation, so an order cannot be forged, and a bundle is atomic. The node and the protocol do not change. |
+
+The cost is that an application which the bundle leaves out is not bound. The clients find all that have the method, and name the rest.
+
+## Keeping transfers parallel
+
+The ledger's transfers are [postings](postings.md): they are rehearsed on all cores without any state, and any read ends that. We had planned a flag in each account's record, and reads that a later write would void.
+Neither is needed. Only an order changes a policy, and a single has an empty purse, so a policy is constant during a segment. A rehearsal therefore reads it straight from the segment's base.
+Each call remembers its assets' policies, so an asset without one costs a comparison of names. An asset with one costs a read for each account, on all cores.
+
+A leg that is barred is rejected only once its method has succeeded. So `Give` needs no error, no method has to pass one on, and no code depends on the place of a check among the steps.
+
+## What counts as moving
+
+A frozen holder could borrow euros against its dollars and walk away, so drawing on a market moves the collateral. It could release an escrow to an accomplice, so collecting moves the payer's money. A route through a paused asset moves that too.
+A frozen borrower cannot be liquidated in that asset, except under the issuer's warrant.
+
+## New currencies
+
+The node counted only the genesis's assets, and those named after their application, so a new currency would have been `ledger-JPY`. Under format 4 a name without a hyphen belongs to the first application that lists an asset.
+
+Lending still has four markets, which lie in one record.
