@@ -7,9 +7,11 @@ import (
 
 const (
 	// After a beat the next waits restPerTx for each transaction that it took, and at most mostRest. That is
-	// less than a busy Go client waits between its batches, so a lone one waits only once.
+	// what a busy Go client waits between its batches, so a lone one waits only once.
 	restPerTx = time.Millisecond
-	mostRest  = 12 * time.Millisecond
+	mostRest  = 4 * time.Millisecond
+	// A node whose cores are mostly busy rests for up to busyRest, since time that it saves then shortens every other wait.
+	busyRest = 12 * time.Millisecond
 	// beatTxs are so many that company would make their signatures little cheaper.
 	beatTxs = 256
 )
@@ -33,8 +35,12 @@ func (b *beat) join(now time.Time) time.Duration {
 	return b.at.Sub(now)
 }
 
-func (b *beat) took(txs int) {
+func (b *beat) took(txs int, busy bool) {
+	most := mostRest
+	if busy {
+		most = busyRest
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.txs = min(b.txs+txs, int(mostRest/restPerTx))
+	b.txs = min(b.txs+txs, int(most/restPerTx))
 }

@@ -24,6 +24,16 @@ func TestBusyStreamsShareABeatAndQuietOnesDoNotWait(t *testing.T) {
 		if got := b.join(time.UnixMilli(int64(step.at))); got != time.Duration(step.wait)*time.Millisecond {
 			t.Errorf("%s waits %v, want %d ms", step.why, got, step.wait)
 		}
-		b.took(step.took)
+		b.took(step.took, true)
+	}
+}
+
+func TestANodeWithIdleCoresKeepsAQuickerBeat(t *testing.T) {
+	var b beat
+	for at := range int64(100) {
+		if got := b.join(time.UnixMilli(at)); got > 4*time.Millisecond {
+			t.Fatalf("at %d ms a stream waits %v", at, got)
+		}
+		b.took(100, false)
 	}
 }

@@ -34,7 +34,7 @@ func settled(txs ...*format.Tx) history.Settled {
 // Every watch ends exactly once, whatever the order of events.
 func TestWatchListMatchesACount(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		l := &watchList{watches: map[format.ID]watch{}}
+		l := new(watchList)
 		watchers, txs := []*watcher{l.open("", func() {}), l.open("", func() {}), l.open("", func() {})}, txsWithIDs(0, 3)
 		var watching [3][3]int // by watcher and transaction
 		var told [3]int
@@ -66,14 +66,14 @@ func TestWatchListMatchesACount(t *testing.T) {
 		for _, w := range watchers {
 			l.close(w)
 		}
-		if l.sweep(0, false); l.len() != 0 || len(l.watches) != 0 {
+		if l.sweep(0, false); l.len() != 0 || l.watches.Len() != 0 {
 			t.Fatalf("%d watches are left after all streams ended", l.len())
 		}
 	})
 }
 
 func TestFloodLeavesRoomForATrickle(t *testing.T) {
-	l, now := &watchList{watches: map[format.ID]watch{}}, time.Now()
+	l, now := new(watchList), time.Now()
 	flood, trickle := l.open("", func() {}), l.open("", func() {})
 	first := txsWithIDs(0, 10_000)
 	l.add(flood, first, now)
@@ -94,7 +94,7 @@ func TestFloodLeavesRoomForATrickle(t *testing.T) {
 
 // The lane knows best when it has room again.
 func TestEqualStreamsAreLeftToTheLane(t *testing.T) {
-	l, now := &watchList{watches: map[format.ID]watch{}}, time.Now()
+	l, now := new(watchList), time.Now()
 	one, other := l.open("", func() {}), l.open("", func() {})
 	l.add(one, txsWithIDs(0, 6000), now)
 	l.add(other, txsWithIDs(6000, 4000), now)
@@ -106,7 +106,7 @@ func TestEqualStreamsAreLeftToTheLane(t *testing.T) {
 
 // Each new stream gets a share of what is kept back, and those shares add up to more.
 func TestAFewStreamsCannotTakeEveryWatch(t *testing.T) {
-	l := &watchList{watches: map[format.ID]watch{}}
+	l := new(watchList)
 	pending := slices.Repeat(txsWithIDs(0, 1), 1024)
 	gateway := l.open("gateway", func() { t.Error("the gateway's stream was ended") })
 	l.add(gateway, pending, time.Time{})
@@ -132,13 +132,13 @@ func TestAFewStreamsCannotTakeEveryWatch(t *testing.T) {
 // result. So it must not have to search through every copy that others have sent.
 func TestCopiesOfATransactionAreCountedAndNotListed(t *testing.T) {
 	const streams, copies = 200, 4096
-	l := &watchList{watches: map[format.ID]watch{}}
+	l := new(watchList)
 	tx := txsWithIDs(0, 1)
 	for range streams {
 		l.add(l.open("", func() {}), slices.Repeat(tx, copies), time.Time{})
 	}
 	l.remove(l.streams[0], slices.Repeat([]format.ID{tx[0].ID}, copies)...)
-	if entries := len(l.watches[tx[0].ID].more); entries > streams || l.len() != (streams-1)*copies {
+	if entries := len(l.watches.Get(&tx[0].ID).more); entries > streams || l.len() != (streams-1)*copies {
 		t.Errorf("%d watches of %d streams take %d entries", l.len(), streams, entries)
 	}
 }
@@ -146,7 +146,7 @@ func TestCopiesOfATransactionAreCountedAndNotListed(t *testing.T) {
 func TestUntoldReceiptsAreBoundedInSum(t *testing.T) {
 	const certificateBytes, slowStreams, each = 16 << 10, 64, 256
 	var (
-		l     = &watchList{watches: map[format.ID]watch{}}
+		l     = new(watchList)
 		ended = map[string]int{}
 		next  int
 	)
@@ -186,7 +186,7 @@ func TestUntoldReceiptsAreBoundedInSum(t *testing.T) {
 // Each message may take its time, so a stream could fall behind for as long as it liked.
 func TestAStreamThatDawdlesOverItsNewsIsEnded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &watchList{watches: map[format.ID]watch{}}
+		l := new(watchList)
 		var ended atomic.Bool
 		w := l.open("", func() { ended.Store(true) })
 		l.collect(w)
@@ -211,7 +211,7 @@ func FuzzReadCall(f *testing.F) {
 // BenchmarkWatch is the bookkeeping for one submission, when one validator takes
 // 40,000 a second.
 func BenchmarkWatch(b *testing.B) {
-	l, txs := &watchList{watches: map[format.ID]watch{}}, txsWithIDs(0, 40_000)
+	l, txs := new(watchList), txsWithIDs(0, 40_000)
 	w, sub := l.open("", func() {}), settled(txs...)
 	for b.Loop() {
 		l.add(w, txs, time.Time{})
@@ -223,7 +223,7 @@ func BenchmarkWatch(b *testing.B) {
 }
 
 func TestCopiesOfOneTransactionDoNotTakeTheRoomForReceipts(t *testing.T) {
-	l, now := &watchList{watches: map[format.ID]watch{}}, time.Now()
+	l, now := new(watchList), time.Now()
 	flooder, other := l.open("a", func() {}), l.open("b", func() {})
 	copies := slices.Repeat(txsWithIDs(0, 1), maxWatches)
 	l.add(flooder, copies[len(l.surplusCopies(flooder, copies)):], now)
@@ -236,4 +236,25 @@ func TestCopiesOfOneTransactionDoNotTakeTheRoomForReceipts(t *testing.T) {
 	if surplus := l.surplusCopies(flooder, slices.Concat(txsWithIDs(1, 1), copies[:1], txsWithIDs(2, 1))); !slices.Equal(surplus, []int{1}) {
 		t.Errorf("of a copy between two new transactions, %v are refused", surplus)
 	}
+}
+
+func TestLapsesWaitForCompanyAndReceiptsDoNot(t *testing.T) {
+	l, txs := new(watchList), txsWithIDs(0, 4)
+	w := l.open("", func() {})
+	l.add(w, txs, time.Time{})
+	lapse := func(tx *format.Tx) { l.conclude(tx.ID, history.Fate{AsOf: tx.ID.Expiry()}, due{}) }
+	want := func(when string, now, soon int) {
+		t.Helper()
+		if len(w.wake) != now || len(w.soon) != soon {
+			t.Fatalf("after %s the stream is woken at once %d times, and soon %d times", when, len(w.wake), len(w.soon))
+		}
+	}
+	lapse(txs[0])
+	lapse(txs[1])
+	want("two lapses", 0, 1)
+	l.announce(settled(txs[2]))
+	want("a receipt", 1, 1)
+	<-w.wake
+	lapse(txs[3])
+	want("the last watch has ended", 1, 1)
 }

@@ -23,7 +23,10 @@ type submission struct {
 // Submissions get half the cores, so a flood of bad ones cannot stop the lanes. One caller can use them all.
 func (l *Lanes) check(ctx context.Context, txs []*format.Tx, verdicts []error) [][]signature.Hint {
 	hints := make([][]signature.Hint, len(txs))
-	parts := min((len(txs)+groupTxs-1)/groupTxs, cap(l.admitters))
+	l.mu.Lock()
+	least := groupTxs * l.pool.groupScale
+	l.mu.Unlock()
+	parts := min((len(txs)+least-1)/least, cap(l.admitters))
 	checkPart := func(i int) {
 		from, to := i*len(txs)/parts, (i+1)*len(txs)/parts
 		copy(hints[from:to], l.checkGroup(ctx, txs[from:to], verdicts[from:to]))
@@ -78,7 +81,7 @@ func (l *Lanes) takeSubmissions(own *submission) []*submission {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	group := []*submission{own}
-	for txs := len(own.txs); txs < laneGroupTxs && len(l.submissions) > 0; txs += len(group[len(group)-1].txs) {
+	for txs := len(own.txs); txs < laneGroupTxs*l.pool.groupScale && len(l.submissions) > 0; txs += len(group[len(group)-1].txs) {
 		group = append(group, shift(&l.submissions))
 	}
 	return group

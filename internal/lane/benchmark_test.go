@@ -22,6 +22,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/lane/batchlog"
+	"tidewater.example/megablock/internal/lane/signature"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -160,8 +161,10 @@ func (l listening) Handle(topic mesh.Topic, handle func(mesh.Peer, []byte)) {
 // verification and the log. Each height's cut names all that has arrived. Run it with -benchtime 300000x.
 func BenchmarkOneOf100(b *testing.B) {
 	for _, rate := range []int{30_000, 100_000} {
-		b.Run(fmt.Sprint("voter/", rate), func(b *testing.B) { benchmarkOneOf100(b, rate, false) })
-		b.Run(fmt.Sprint("proposer/", rate), func(b *testing.B) { benchmarkOneOf100(b, rate, true) })
+		for _, v := range signature.Available() {
+			b.Run(fmt.Sprint("voter/", rate, "/", v), func(b *testing.B) { benchmarkOneOf100(b, rate, v, false) })
+			b.Run(fmt.Sprint("proposer/", rate, "/", v), func(b *testing.B) { benchmarkOneOf100(b, rate, v, true) })
+		}
 	}
 }
 
@@ -187,7 +190,7 @@ func recordLane(b *testing.B, g *genesis.Genesis, owner mesh.Peer, batches, size
 	return lane
 }
 
-func benchmarkOneOf100(b *testing.B, rate int, proposes bool) {
+func benchmarkOneOf100(b *testing.B, rate int, variant signature.Variant, proposes bool) {
 	const others, period, periodsPerHeight = 99, 50 * time.Millisecond, 3
 	g, size := testGenesis(others+1, 125*time.Millisecond), rate/others/int(time.Second/period)
 	periods := (b.N/others/size/periodsPerHeight + 1) * periodsPerHeight
@@ -200,7 +203,7 @@ func benchmarkOneOf100(b *testing.B, rate int, proposes bool) {
 
 	network := listening{new(stage), map[mesh.Topic]func(mesh.Peer, []byte){}}
 	upcoming := func(_ mesh.Peer, heights int) bool { return proposes && heights < tellHeights }
-	l := New(Config{Genesis: g, Network: network, Log: must.Get(batchlog.Open(b.TempDir(), batchlog.Options{})), Upcoming: upcoming})
+	l := New(Config{Genesis: g, Network: network, Log: must.Get(batchlog.Open(b.TempDir(), batchlog.Options{})), Upcoming: upcoming, Signatures: variant})
 	ctx, cancel := context.WithCancel(b.Context())
 	defer running.Wait()
 	defer cancel()

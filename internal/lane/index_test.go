@@ -26,8 +26,8 @@ func TestATransactionIsHeldWhileASoundLaneHasItUnordered(t *testing.T) {
 	p.order(1, []*format.Batch{restricted[0], replay[0]})
 	expect("in the honest one alone", true, false)
 	p.order(1000, nil)
-	if p.index.used > 0 {
-		t.Errorf("%d entries outlive their batches", p.index.used)
+	if p.index.counts.Len() > 0 {
+		t.Errorf("%d entries outlive their batches", p.index.counts.Len())
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/flatmap"
+	"tidewater.example/megablock/internal/base/prefetch"
 	"tidewater.example/megablock/internal/lane/signature"
 )
 
@@ -33,7 +35,7 @@ const (
 // time, waits again.
 type intake struct {
 	limits   limits
-	inFlight map[format.ID][]signature.Hint // which go with its first batch
+	inFlight flatmap.Map[format.ID, []signature.Hint] // which go with its first batch
 
 	checking int          // weight
 	fresh    []*format.Tx // waiting, and may be handed off
@@ -70,10 +72,13 @@ type handOff struct {
 }
 
 func newIntake(limits limits) *intake {
-	return &intake{
-		limits: limits, inFlight: make(map[format.ID][]signature.Hint), handed: make(map[format.ID]struct{}),
-		dropped: make(map[format.Hash]drop),
-	}
+	return &intake{limits: limits, handed: make(map[format.ID]struct{}), dropped: make(map[format.Hash]drop)}
+}
+
+// expect prepares for a loop that is at the first of some transactions, and looks up each among those in flight.
+func (in *intake) expect(txs []*format.Tx) {
+	prefetch.At(&txs[min(2*flatmap.Ahead, len(txs)-1)].ID, len(format.ID{}))
+	in.inFlight.Expect(&txs[min(flatmap.Ahead, len(txs)-1)].ID)
 }
 
 // reserve returns the front of txs for which there is credit, given the unordered
@@ -165,11 +170,15 @@ func (in *intake) admit(txs []*format.Tx, faults []error, mayHandOff bool, hints
 	added := make([]*format.Tx, 0, len(txs))
 	in.checking -= weighAll(txs)
 	for i, tx := range txs {
-		if _, known := in.inFlight[tx.ID]; known || faults[i] != nil {
+		if in.expect(txs[i:]); faults[i] != nil {
 			continue
 		}
-		if in.inFlight[tx.ID] = nil; i < len(hints) {
-			in.inFlight[tx.ID] = hints[i]
+		own, isNew := in.inFlight.Put(&tx.ID)
+		if !isNew {
+			continue
+		}
+		if i < len(hints) {
+			*own = hints[i]
 		}
 		in.waiting += weigh(tx)
 		in.admitted += weigh(tx)
@@ -184,10 +193,7 @@ func (in *intake) admit(txs []*format.Tx, faults []error, mayHandOff bool, hints
 }
 
 // has reports whether a transaction has been admitted here, and is not yet ordered.
-func (in *intake) has(id format.ID) bool {
-	_, admitted := in.inFlight[id]
-	return admitted
-}
+func (in *intake) has(id format.ID) bool { return in.inFlight.Get(&id) != nil }
 
 // adopt admits transactions that are checked already, to our own lane.
 func (in *intake) adopt(txs []*format.Tx) (added []*format.Tx) {
@@ -243,8 +249,9 @@ func (in *intake) sent() int { return in.admitted - in.waiting }
 // order moves on to a height that ordered these batches, and took from our lane
 // the transactions in ordered and stale.
 func (in *intake) order(height format.Height, batches []*format.Batch, ordered, stale []*format.Tx) {
-	for _, tx := range ordered {
-		delete(in.inFlight, tx.ID)
+	for i, tx := range ordered {
+		in.expect(ordered[i:])
+		in.inFlight.Delete(&tx.ID)
 	}
 	in.retry(height, stale)
 	if len(in.handed) == 0 {
@@ -254,7 +261,7 @@ func (in *intake) order(height format.Height, batches []*format.Batch, ordered, 
 		for _, tx := range b.Txs {
 			if _, handed := in.handed[tx.ID]; handed {
 				in.endHandOff(tx)
-				delete(in.inFlight, tx.ID)
+				in.inFlight.Delete(&tx.ID)
 			}
 		}
 	}
@@ -297,7 +304,7 @@ func (in *intake) takeBack(height format.Height, newest time.Time, shown func(fo
 func (in *intake) retry(height format.Height, txs []*format.Tx) {
 	for _, tx := range txs {
 		if tx.ID.Expiry() <= height {
-			delete(in.inFlight, tx.ID)
+			in.inFlight.Delete(&tx.ID)
 			continue
 		}
 		in.bound = append(in.bound, tx)

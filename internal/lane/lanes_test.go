@@ -313,7 +313,7 @@ func TestAfterABadHandOffThatValidatorsNextAreNotChecked(t *testing.T) {
 			s.receiveHandOff(from, encodeTxs([]*format.Tx{tx}))
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			_, admitted := s.intake.inFlight[tx.ID]
+			admitted := s.intake.has(tx.ID)
 			return admitted
 		}
 		txs := newTxsFor(s.genesisHash, 4)
@@ -497,7 +497,7 @@ func TestLostBatchesAreSentAgain(t *testing.T) {
 		n.nodes[3].mute.Store(false)
 		n.height += heights // a long skip makes them stale, and they are batched anew
 		n.settle(txs, 0)
-		n.await("the intake to empty", 3, func(l *Lanes) bool { return len(l.intake.inFlight)+l.intake.waiting == 0 })
+		n.await("the intake to empty", 3, func(l *Lanes) bool { return l.intake.inFlight.Len()+l.intake.waiting == 0 })
 	}
 }
 
@@ -623,6 +623,6 @@ func TestGatewayHandsOffAndTakesBack(t *testing.T) {
 		l := n.nodes[0]
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		return len(l.intake.inFlight)+len(l.intake.handed)+l.intake.handedWeight+l.intake.waiting == 0 && l.blames(2, blame.LostHandOff)
+		return l.intake.inFlight.Len()+len(l.intake.handed)+l.intake.handedWeight+l.intake.waiting == 0 && l.blames(2, blame.LostHandOff)
 	})
 }

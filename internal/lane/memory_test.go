@@ -60,7 +60,7 @@ func TestAnAdmittedTransactionDoesNotKeepTheRestOfItsMessage(t *testing.T) {
 					}
 					l.mu.Lock()
 					defer l.mu.Unlock()
-					_, admitted := l.intake.inFlight[txs[0].ID]
+					admitted := l.intake.has(txs[0].ID)
 					return admitted
 				})
 			}

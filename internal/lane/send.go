@@ -23,6 +23,9 @@ const (
 	idleAfter = 250 * time.Millisecond
 	// slowPeriod is the most that slow heights stretch a lane's period to. It is that of 100 validators.
 	slowPeriod = 50 * time.Millisecond
+	// What is too much for a vote to carry fills several packets however it leaves. So while
+	// heights take at most quickHeight it waits only half a period, or heavyPeriod if that is more.
+	heavyPeriod, quickHeight = slowPeriod / 2, 3 * slowPeriod
 )
 
 // An Escort is the network that consensus should use. It lets a small batch leave with each vote.
@@ -66,6 +69,9 @@ func newSender(self int, escorted bool) *sender {
 //
 // Cuts come once a height, so slow heights gain little from frequent batches. They are mostly slow for want of CPU, too.
 func (s *sender) due(weight int, period time.Duration, now time.Time) time.Time {
+	if weight > escortWeight && s.height <= quickHeight {
+		period = min(period, max(period/2, heavyPeriod))
+	}
 	if !s.escorted || weight > escortWeight || now.Sub(s.left) >= idleAfter {
 		return s.left.Add(period)
 	}

@@ -40,20 +40,23 @@ func (p *platform) Broadcast(topic mesh.Topic, message []byte) {
 // One validator of 100, for sixteen heights. Its votes are 42 and 83 ms apart.
 func TestBatchesShareThePacketsOfVotes(t *testing.T) {
 	for name, c := range map[string]struct {
-		every        int // milliseconds between transactions
+		every        int // milliseconds between submissions
+		more         int // transactions in each, beyond the first
 		silent, slow bool
 		mostAlone    int
 		longest      time.Duration
 	}{
 		"6,000 a second":   {every: 16, mostAlone: 1, longest: 83 * time.Millisecond},
 		"30,000 a second":  {every: 3, mostAlone: 17, longest: 50 * time.Millisecond},
+		"300,000 a second": {every: 1, more: 2, mostAlone: 81, longest: 25 * time.Millisecond},
+		"and slow heights": {every: 1, more: 2, slow: true, mostAlone: 41, longest: 50 * time.Millisecond},
 		"at half the pace": {every: 3, slow: true, mostAlone: 10, longest: 100 * time.Millisecond},
 		"without votes":    {every: 16, silent: true, mostAlone: 21, longest: 100 * time.Millisecond},
 	} {
 		onStage(t, 100, func(t *testing.T, s *stage) {
 			p := &platform{stage: s, admitted: map[format.ID]time.Time{}}
 			escort := &Escort{Network: p}
-			l := New(Config{Genesis: s.genesis, Network: p, Escort: escort, Log: s.log})
+			l := New(Config{Genesis: s.genesis, Network: p, Escort: escort, Log: s.log, Capacity: c.more * 2 * DefaultCapacity})
 			var running sync.WaitGroup
 			defer running.Wait()
 			ctx, cancel := context.WithCancel(t.Context())
@@ -68,7 +71,7 @@ func TestBatchesShareThePacketsOfVotes(t *testing.T) {
 				if phase := ms % height; !c.silent && (phase == 0 || phase == height/3+1) {
 					escort.Broadcast(mesh.Topic{Class: mesh.Votes}, nil)
 				}
-				if ms%c.every == 0 && ms < 2000 {
+				for i := 0; i <= c.more && ms%c.every == 0 && ms < 2000; i++ {
 					tx := signAs(l.genesisHash, 1)
 					p.mu.Lock()
 					p.admitted[tx.ID] = time.Now()

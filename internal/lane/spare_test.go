@@ -84,8 +84,11 @@ func TestALaneCannotKeepAWorkerInSpareTime(t *testing.T) {
 }
 
 func TestGroupsGrowWithTheRate(t *testing.T) {
-	for _, c := range []struct{ perMillisecond, want int }{{10, 410}, {128, laneGroupTxs}} {
+	for _, c := range []struct{ perMillisecond, scale, want int }{
+		{10, 1, 410}, {128, 1, laneGroupTxs}, {10, busyGroups, 410}, {128, busyGroups, busyGroups * laneGroupTxs},
+	} {
 		p, _ := testPool(4)
+		p.groupScale = c.scale
 		txs := newTxs(c.perMillisecond)
 		var group []*held
 		for at := int64(0); len(group) == 0; at++ {
@@ -146,4 +149,21 @@ func TestAStarvedNodeChecksWhatHasPiledUpInLargerGroups(t *testing.T) {
 			t.Errorf("%+v: a group has %d", c, len(group)*len(txs))
 		}
 	}
+}
+
+func TestGroupsAreLargerOnlyWhileTheCoresAreBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var used time.Duration
+		l := New(Config{Genesis: testGenesis(4, time.Second), Network: new(stage), ProcessorTime: func() time.Duration { return used }})
+		for _, c := range []struct{ percent, want int }{{30, 1}, {80, busyGroups}, {30, 1}} {
+			for range 10 * time.Second / samplePeriod {
+				time.Sleep(samplePeriod)
+				used += samplePeriod * time.Duration(cores*c.percent) / 100
+				l.measure()
+			}
+			if l.pool.groupScale != c.want {
+				t.Errorf("at %d%% of its cores, groups are %d times the usual", c.percent, l.pool.groupScale)
+			}
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/lane/signature"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	slowestCheck = 200 * time.Microsecond
 	// speedMemory is the time in which a sample of the speed fades to 1/e.
 	speedMemory = 2 * time.Second
+	// busyPart is the part of its cores from which a node counts as busy.
+	busyPart = 0.5
 	// leastSpeedPart is the part of its first speed that a node keeps, whatever else uses up its cores.
 	leastSpeedPart = 4
 
@@ -76,6 +79,9 @@ func (m *speedometer) sample(used time.Duration, now time.Time) {
 	m.at, m.used, m.ordered = now, used, 0
 }
 
+// isBusy reports whether the node uses so much of its cores that work begins to queue for them.
+func (m *speedometer) isBusy() bool { return m.busy >= busyPart*m.cores }
+
 // speed returns transactions a second. At a low rate most of the work is for votes, reads and the like, so
 // the average cost of a transaction says too little of the next. Idle cores then count as they did at the start.
 func (m *speedometer) speed() int {
@@ -126,7 +132,17 @@ func (l *Lanes) measure() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.speedometer.sample(used, time.Now())
+	if l.pool.groupScale = 1; l.speedometer.isBusy() && l.variant != signature.IFMA {
+		l.pool.groupScale = busyGroups
+	}
 	l.applySpeed()
+}
+
+// Loaded reports whether the node's cores are mostly busy, so that it should gather work into larger groups.
+func (l *Lanes) Loaded() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.speedometer.isBusy() || l.pool.wasStarved(time.Now())
 }
 
 // applySpeed gives the door and the cuts the node's speed. On many cores the serial path is the limit, which idle cores

@@ -139,7 +139,7 @@ func TestAFollowerPassesOverValidatorsThatAreNotCurrent(t *testing.T) {
 			return false
 		}
 		sound.mu.Lock()
-		_, admitted := sound.intake.inFlight[tx.ID]
+		admitted := sound.intake.has(tx.ID)
 		sound.mu.Unlock()
 		if !admitted {
 			t.Fatal("a validator that is cut off has admitted it")
