@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/execute/replica"
+	"tidewater.example/megablock/internal/rules/bundle"
 )
 
 // Legs run only in an application that has no single left to run. One that is nearly always busy is a few
@@ -52,4 +53,40 @@ func (p *proposal) awaitsBusy(a *replica.Replica, tasks []*replica.Task) bool {
 	}
 	remaining, known := a.Remaining(p.bases[a.Part], tasks)
 	return known && remaining <= min(busyAllowance(p.open.height, p.x.interval()), p.round.Budget.Patience)
+}
+
+// A proposer waits for an application's new singles for twice as long as any other's take, a costlyPart
+// of the block interval more, and ampleWork for each. So a slow machine or a high rate makes none of them costly.
+const (
+	costlyPart = 4
+	ampleWork  = 50 * time.Microsecond
+)
+
+// tooCostly returns the application, if any, whose singles would hold up the users of all the others, as a flood that
+// burns gas does. Its own then settle a few heights later, once a quorum has run them.
+func (p *proposal) tooCostly() bundle.Set {
+	var (
+		slowest         *replica.Replica
+		longest, second time.Duration
+		singles, inUse  int
+	)
+	for _, a := range p.open.apps {
+		var expected time.Duration
+		var size int
+		if runnable := p.ordering.Runnable(a.Part); len(runnable) > 0 {
+			newest := replica.SegmentTasks(runnable[len(runnable)-1:])[0]
+			expected, size = a.Expected(newest), newest.Size()
+		}
+		if second = max(second, min(expected, longest)); expected > longest {
+			slowest, longest, singles = a, expected, size
+		}
+		if size > 0 || a.IsInUse() {
+			inUse++
+		}
+	}
+	allowed := 2*second + p.x.genesis.BlockInterval.Duration/costlyPart + time.Duration(singles)*ampleWork
+	if inUse < 2 || longest <= allowed || p.awaitsBusy(slowest, replica.SegmentTasks(p.ordering.Runnable(slowest.Part))) {
+		return 0
+	}
+	return bundle.Set(0).With(slowest.Part)
 }

@@ -92,3 +92,23 @@ func TestNobodyWaitsForABusyApplicationInVain(t *testing.T) {
 		})
 	}
 }
+
+func TestCostlySinglesHoldUpNoOtherApplicationAndStillSettle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBusyChain(t, 0.6, "a")
+		for range 8 { // Its copy is caught up by then, and its pace is known.
+			c.submit(touching("b"))
+			c.playHeight()
+		}
+		c.longest = 0
+		own := c.submit(touching("a"))
+		for range 8 {
+			others := c.submit(touching("b"))
+			c.playHeight()
+			c.expectApplied(others)
+		}
+		if c.expectApplied(own); c.longest > 30*time.Millisecond {
+			t.Errorf("a height took %v", c.longest)
+		}
+	})
+}

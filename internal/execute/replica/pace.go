@@ -58,6 +58,13 @@ func (r *Replica) Expected(t *Task) time.Duration {
 	return r.pace.of(t.Size())
 }
 
+// IsInUse reports whether the copy has finished a step within the last second.
+func (r *Replica) IsInUse() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.lastFinished) < time.Second
+}
+
 // Remaining has tasks run on the base, and returns how much longer they should take at the
 // copy's recent pace. That is not known if the copy is not at the base, has run nothing yet, or may have stalled.
 // One that is merely busy finishes a step about as often as they should take.
