@@ -84,7 +84,7 @@ func (p *proposal) tooCostly() bundle.Set {
 			inUse++
 		}
 	}
-	allowed := 2*second + p.x.genesis.BlockInterval.Duration/costlyPart + time.Duration(singles)*ampleWork
+	allowed := 2*second + p.x.interval()/costlyPart + time.Duration(singles)*ampleWork
 	if inUse < 2 || longest <= allowed || p.awaitsBusy(slowest, replica.SegmentTasks(p.ordering.Runnable(slowest.Part))) {
 		return 0
 	}

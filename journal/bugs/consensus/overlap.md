@@ -56,3 +56,23 @@ Without the stall it took 1,580, which is too near the limit for a test. These n
 Even with no failed round the workload is over its limit. To pass, it would also need passed turns that cost nothing on slow links.
 
 Not tried: a proposer could wait for a quorum's reports whenever no validator is to spare. A stall would then cost it a patience and two trips, and no round. But every height would cost two trips more while a third is down.
+
+## Caution while stalls recur
+
+That last idea is now built, for the times at which it pays: no validator is to spare, and some copy has taken a second for a step within the last 30 s. So a third that is merely down costs nothing more.
+
+[The scene](../../decisions/bystanders.patch) has seven whole nodes in fake time, with heights in flight. Two are down and two have links of 200 ms, and some copy stalls for 3 s twice in three seconds. Half of the bystanders are bundles.
+It is harsher than the workload, whose quorum has no spare for only a sixth of the phase. The order of goroutines makes runs differ by a second at the p99.
+
+| Bystanders' p99 in ms, with a block interval of | 125 ms | 50 ms |
+|---|---|---|
+| No stalls | 1,280 | 1,450 |
+| Before | 6,760 | 7,380 |
+| The proposer waits for a quorum's reports | 3,790 to 4,810 | 2,630 |
+| It gives up on an application 50 ms after another's reports are in | 4,250 | 2,080 |
+| It waits no longer than usual for its own copy: **as built** | 3,050 and 3,920 | 2,220 and 3,250 |
+| A build gets 450 ms more, to confirm its bundles twice | 3,190 and 3,560 | 3,270 and 3,570 |
+| As built, with no slow links | 530 | 670 |
+
+No round failed in the runs that we traced. The tail is now bundles. Leaving an application out changes the transcript, and so the legs of every other, which must be confirmed again. A proposer behind a slow link has no time for that, so such a height runs no bundle. More time gained nothing, since every other wait grows with it.
+The first stall after a quiet spell still fails a round, so the test of the known issue still fails.

@@ -1,0 +1,31 @@
+# Costly work, and the users of other applications
+
+**Problem.** Sixteen payers that burn gas in one EVM instance raised another's p99 from 139 ms to 253 with singles, and to about 310 with bundles. The goal is a fifth more at most. [We had guessed](evm.md#speed) that the wait for a busy application was the cause for singles.
+
+That guess was wrong: that wait is made only for bundles. A proposer simply waited for every application's segment, for up to its patience of over 100 ms. A longer height then brought a larger segment. An application that was far beyond its limit did no harm, since it was behind and not waited for.
+
+[The scene](bystanders.patch) has four whole nodes in fake time, with heights in flight and links of 40 ms. One application gets calls of 10 ms. Each cell is a bystander's p99 in ms, from one run.
+
+| The flood, and the block interval | 125 ms: before | after | 50 ms: before | after |
+|---|---|---|---|---|
+| None | 280 | | 200 | |
+| Singles that take half of the time | 350 | 280 | 260 | 200 |
+| Singles that take nine tenths | 480 | 280 | 340 | 240 |
+| Singles that take twice the time there is | 298 | 298 | 250 | 205 |
+| Bundles that take a fifth | 340 | | 250 | |
+| Bundles that take twice the time | 547 | | 499 | |
+
+## Singles
+
+The proposer now leaves such an application to settle once a quorum has run it, which costs its own users two trips and a height or so.
+
+| Which application is too costly | Verdict |
+|---|---|
+| Any whose work takes over a quarter of the interval, while another has work in the same cut | 230 and 255 at 50 ms. A cut without a bystander still waited, and delayed the next. |
+| The same, while another has had work within a second | 200 in both. But on a busy machine small applications wait for cores, and would be left behind although the height takes as long anyway. Their users are several percent of all. |
+| **Only the slowest, if it takes over twice as long as the next, and that quarter more** | Chosen. Floods in two applications at once are still waited for. |
+
+## Bundles are not mended
+
+A proposer gives bundles 150 ms however short the interval, and the voters then run their legs again. A fifth more would allow one or two bundles of 10 ms a height, so the scheduler would need a quota for each application.
+The obvious measure, a copy's time for each item, includes the fixed time of a call. On a slow socket or a crowded machine that would hold cheap bundles to one a height, for good. It needs the cost of one more leg, which nothing measures yet.
