@@ -106,6 +106,9 @@ func (*stage) Unordered() []*format.Batch { return nil }
 func (*stage) Coming([]*format.Batch) []*format.Batch { return nil }
 
 func (s *stage) Cut(int, int, []*format.Batch) format.Cut {
+	if len(s.batches) == 0 {
+		return nil
+	}
 	return format.Cut{{Tip: s.batches[len(s.batches)-1].Digest, Count: len(s.batches)}}
 }
 

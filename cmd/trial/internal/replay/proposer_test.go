@@ -44,9 +44,11 @@ type proposer struct {
 	executor *execute.Executor
 	registry *prometheus.Registry
 
-	height format.Height // the last that was applied
-	now    int64
-	tip    format.Hash // of the last batch that was made
+	height    format.Height // the last that was proposed
+	below     format.Hash   // of its manifest
+	now       int64
+	undecided []*order.Megablock
+	tip       format.Hash // of the last batch that was made
 }
 
 func newProposer(b *testing.B) *proposer {
@@ -64,7 +66,7 @@ func newProposer(b *testing.B) *proposer {
 
 	p := &proposer{
 		machine: openMachine(b, g, dir, vfs.Default), senders: newSenders(w, g.Hash(), accounts),
-		stage: &stage{decided: make(chan *order.Megablock)}, registry: prometheus.NewRegistry(), now: g.Time.UnixMilli(),
+		stage: &stage{decided: make(chan *order.Megablock, inFlight)}, registry: prometheus.NewRegistry(), now: g.Time.UnixMilli(),
 	}
 	p.startApplications(genesisFile)
 	p.executor = p.machine.executor(execute.Config{
@@ -141,19 +143,60 @@ func (p *proposer) logged(batches ...*format.Batch) []*format.Batch {
 
 // build proposes the next height from batches that are in the log, and returns once it is applied.
 func (p *proposer) build(batches []*format.Batch) *order.Megablock {
-	const interval = 200 // milliseconds of the chain's time
-	p.stage.batches, p.height = batches, p.height+1
-	waits := budget.For(budget.Measures{Work: time.Second}, 0)
-	round := engine.Round{Height: p.height, Time: p.now, Budget: waits, Deadline: time.Now().Add(waits.Build)}
-	manifest := must.Get(format.ParseManifest(must.Get(p.executor.Propose(p.ctx, round))))
-	p.now += interval
-	block := &order.Megablock{Certificate: certificatetest.Sign(p.machine.genesis, manifest, p.now), HeaderTime: p.now, Manifest: manifest, Batches: batches}
-	if manifest.Transcript != (format.Hash{}) {
-		block.Transcript = p.stage.transcript
-		check(p.log.Put(batchlog.Entry{Digest: manifest.Transcript, Bytes: block.Transcript, Until: p.height}))
-	}
-	p.stage.newest.Store(uint64(p.height))
-	p.stage.decided <- block
+	block := p.propose(batches)
+	p.decideAllBut(0)
 	check(p.executor.Await(p.ctx, p.height))
 	return block
+}
+
+// inFlight is how many heights consensus has undecided at most, with the one that is being built.
+const inFlight = 3
+
+// round returns the first of the next height, whose cut has these batches. It waits until that may be in flight.
+func (p *proposer) round(batches []*format.Batch) engine.Round {
+	const interval = 200 // milliseconds of the chain's time
+	p.stage.batches, p.height = batches, p.height+1
+	check(p.executor.Await(p.ctx, p.height-min(p.height, inFlight+1)))
+	waits := budget.For(budget.Measures{Work: time.Second}, 0)
+	return engine.Round{Height: p.height, Time: p.now, HeaderTime: p.now + interval, Below: p.below, Budget: waits, Deadline: time.Now().Add(waits.Build)}
+}
+
+// propose builds and accepts the next height, as consensus would have it do.
+func (p *proposer) propose(batches []*format.Batch) *order.Megablock {
+	round := p.round(batches)
+	manifest := must.Get(format.ParseManifest(must.Get(p.executor.Propose(p.ctx, round))))
+	block := &order.Megablock{HeaderTime: round.HeaderTime, Manifest: manifest, Batches: batches}
+	block.Certificate = certificatetest.Sign(p.machine.genesis, manifest, round.HeaderTime)
+	if manifest.Transcript != (format.Hash{}) {
+		block.Transcript = p.stage.transcript
+	}
+	p.accept(round, block)
+	return block
+}
+
+// vote verifies the next height, which another has built.
+func (p *proposer) vote(block *order.Megablock) {
+	p.stage.transcript = block.Transcript
+	p.accept(p.round(block.Batches), block)
+}
+
+func (p *proposer) accept(round engine.Round, block *order.Megablock) {
+	if block.Transcript != nil {
+		check(p.log.Put(batchlog.Entry{Digest: block.Manifest.Transcript, Bytes: block.Transcript, Until: p.height}))
+	}
+	encoded := block.Manifest.Encode()
+	for tries := 1; !p.executor.Verify(p.ctx, round, encoded); tries++ { // A busy machine can make a result late.
+		if tries == 10 {
+			panic("a megablock is refused")
+		}
+	}
+	p.now, p.below, p.undecided = round.HeaderTime, format.Sum(encoded), append(p.undecided, block)
+	p.decideAllBut(inFlight - 1)
+}
+
+func (p *proposer) decideAllBut(heights int) {
+	for ; len(p.undecided) > heights; p.undecided = p.undecided[1:] {
+		p.stage.newest.Store(uint64(p.undecided[0].Manifest.Height))
+		p.stage.decided <- p.undecided[0]
+	}
 }
