@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/knownbug"
 )
@@ -59,6 +60,27 @@ func TestOnlyCommitsThatStaySlowSkipHeights(t *testing.T) {
 			t.Errorf("the commits are quick again, and %d heights are skipped", skipped)
 		}
 		c.audit(n)
+	})
+}
+
+func TestADiskThatTakesLongerThanAHeightDelaysNoReceiptAndCostsNoRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := vaultGenesis(4)
+		g.BlockInterval.Duration = genesis.MinBlockInterval
+		c := newCluster(t, g)
+		for _, n := range c.nodes {
+			n.syncTime.Store(int64(300 * time.Millisecond))
+		}
+		for range 50 {
+			ids := c.submit(touching("a"), touching("a", "b"))
+			c.decide(0)
+			c.expect(c.nodes[3], ids, "applied", "applied")
+		}
+		time.Sleep(time.Second)
+		if skipped := c.nodes[3].unreadable(t, 1); skipped > 0 {
+			t.Errorf("%d heights cannot be read", skipped)
+		}
+		c.auditAll()
 	})
 }
 

@@ -115,6 +115,7 @@ func (x *Executor) openAfter(last *format.Manifest, p *plan, headerTime int64) {
 		closing.close()
 	}
 	x.open.sound = true
+	x.applied.Fire()
 	x.changed.Fire()
 }
 

@@ -18,6 +18,8 @@ const usageHeights = 16
 type commitCall struct {
 	height  format.Height
 	version protocol.Version
+	// syncsTo, unless it is zero, is the height up to which the call first makes the results in history durable.
+	syncsTo format.Height
 
 	// These are set once the call has returned.
 	durable format.Height
@@ -29,45 +31,45 @@ type commitCall struct {
 	goesOnTo format.Height
 }
 
-func (c *commitCall) make(ctx context.Context, process protocol.Application) {
-	began := time.Now()
-	c.durable, c.err = process.Commit(ctx, c.version, c.height)
-	c.took = time.Since(began)
+// nextCommit returns the call for the oldest head.
+func (d *driver) nextCommit() *commitCall {
+	call := d.heads[0]
+	if d.heads = d.heads[1:]; call.height > d.synced {
+		call.syncsTo = d.session.height
+	}
+	return &call
 }
 
-// prepareCommit returns the call that commits the head, once that is safe.
+// make commits the head once that is safe. It reads nothing that the driver changes.
 //
 // An application never runs a height again once that is durable in it. If
 // every validator lost the results in a blackout, the receipts would be gone.
-func (d *driver) prepareCommit() (*commitCall, error) {
-	if err := d.history.Sync(); err != nil {
-		return nil, fatalError{err}
+func (d *driver) make(ctx context.Context, c *commitCall) {
+	if c.syncsTo != 0 {
+		if err := d.history.Sync(); err != nil {
+			c.err = fatalError{err}
+			return
+		}
 	}
-	return &commitCall{height: d.session.height, version: d.session.head.version}, nil
+	began := time.Now()
+	c.durable, c.err = d.process.Commit(ctx, c.version, c.height)
+	c.took = time.Since(began)
 }
 
-// commit has the process commit the session's head.
 func (d *driver) commit() error {
-	call, err := d.prepareCommit()
-	if err != nil {
-		return err
-	}
-	call.make(d.session.ctx, d.process)
+	call := d.nextCommit()
+	d.make(d.session.ctx, call)
 	return d.noteCommit(call)
 }
 
 // beginCommit is commit without the wait.
 func (d *driver) beginCommit(goesOnTo format.Height) error {
-	call, err := d.prepareCommit()
-	if err != nil {
-		return err
-	}
 	open, end := context.WithCancel(context.Background())
-	ctx := d.session.ctx
+	call, ctx := d.nextCommit(), d.session.ctx
 	call.open, call.goesOnTo, d.committing = open, goesOnTo, call
 	go func() {
 		defer end()
-		call.make(ctx, d.process)
+		d.make(ctx, call)
 	}()
 	return nil
 }
@@ -102,6 +104,7 @@ func (d *driver) noteCommit(call *commitCall) error {
 	if call.err != nil {
 		return fmt.Errorf("commit: %w", call.err)
 	}
+	d.synced = max(d.synced, call.syncsTo)
 	caughtUp := d.session.catchesUpAt(height)
 	d.mu.Lock()
 	d.committed, d.durable = height, min(call.durable, height)

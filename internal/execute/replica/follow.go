@@ -167,7 +167,7 @@ func (d *driver) advance(head *step, height format.Height) error {
 	if err := d.endDissent(s.height, height); err != nil {
 		return err
 	}
-	d.offered = false
+	d.offered, d.heads = false, append(d.heads, commitCall{height: height, version: head.version})
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.history.Book().Quarantine() {

@@ -59,9 +59,10 @@ type state struct {
 	replayed, checkpoint format.Height
 	replayedItems        int
 
-	// slowCommits is the verdict of a [commitPace]. While such a commit is under way, the head may go on to goesOnTo.
+	// slowCommits is the verdict of a [commitPace]. While a commit is under way in the background, the head may go on to goesOnTo.
 	slowCommits, committing bool
 	goesOnTo                format.Height
+	maxLag                  format.Height // see [genesis.Book.MaxLag]
 }
 
 // A verb is something that the driver can do.
@@ -78,8 +79,9 @@ const (
 	run                      // run the next height with its root, and make it the head
 	replay                   // run the next height without a root, on the way to a checkpoint at the height
 	seal                     // compute the root of what has been replayed, and make that the head
-	commit                   // have the process commit the head
+	commit                   // have the process commit the oldest head that it has not
 	beginCommit              // do the same in the background, and let the head go on to the height meanwhile
+	beginSkip                // like beginCommit, but for the newest head
 	goOn                     // run the next height, unless that commit ends first
 	endCommit                // wait for that commit
 	drain                    // run what stays queued at the halt height
@@ -144,7 +146,7 @@ func (s state) whenFollowing() action {
 	// A dissenting copy runs each height up to the one that it got wrong. A snapshot would hide what has gone wrong, and a replay would not show where.
 	careful := s.head < s.dissent
 	switch {
-	case s.committing && s.head < s.goesOnTo:
+	case s.committing && s.head < s.goesOnTo && s.lacksRules == nil:
 		return action{verb: goOn}
 	case s.committing:
 		return action{verb: endCommit}
@@ -172,11 +174,21 @@ func (s state) whenFollowing() action {
 // maySkipHeights reports whether the process may be given fewer than all heights to commit. The others cannot be read.
 func (s state) maySkipHeights() bool { return !s.singlesOnly && !s.archive }
 
-// commitHead chooses between a commit that the driver waits for, and one during which the head goes on: see [commitPace].
+// commitHead chooses between a commit that the driver waits for, and one during which the head goes on.
+//
+// A commit first waits for history's disk. Were the next height to wait as well, its receipts would be that much later, and a disk
+// that takes longer than a height would leave the copy ever further behind. So near the tip the head goes on, and one sync covers
+// all that it has run. Each of those heights is still committed, unless the process itself is too slow for that: see [commitPace].
 func (s state) commitHead() action {
 	// A copy that is much further behind than a replay leaves it may be better off with a snapshot.
 	near := s.node <= s.head+2*s.readHeights
-	if !s.slowCommits || !near || !s.maySkipHeights() || s.dissent != 0 {
+	switch {
+	case s.singlesOnly || s.dissent != 0:
+		return action{verb: commit}
+	case s.slowCommits && near && s.maySkipHeights():
+	case s.newest <= s.committed+s.maxLag:
+		return action{verb: beginCommit, height: min(s.committed+s.maxLag, s.halt)}
+	default:
 		return action{verb: commit}
 	}
 	// The head stops at a landmark, which importers ask for, and before the versions that wait for a commit are many.
@@ -184,7 +196,7 @@ func (s state) commitHead() action {
 	if landmark := protocol.Landmark(end); landmark > s.head {
 		end = landmark
 	}
-	return action{verb: beginCommit, height: end}
+	return action{verb: beginSkip, height: end}
 }
 
 // nextCheckpoint returns the next height whose root the copy must keep, and whether to get

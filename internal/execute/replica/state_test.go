@@ -15,7 +15,7 @@ import (
 func atTheTip() state {
 	return state{
 		phase: following, program: protocol.Info{Bundles: true, Height: 100},
-		halt: math.MaxUint64, readHeights: 240, promisedHeights: 64,
+		halt: math.MaxUint64, maxLag: 16, readHeights: 240, promisedHeights: 64,
 		node: 100, newest: 100, committed: 100, head: 100,
 	}
 }
@@ -43,7 +43,9 @@ func TestWhatADriverDoesNext(t *testing.T) {
 		{"at the tip", func(*state) {}, awaitNode, 101},
 		{"a height behind", func(s *state) { s.node, s.newest = 101, 101 }, run, 0},
 		{"without the next rules", func(s *state) { s.node, s.lacksRules = 101, errRules }, refuse, 0},
-		{"with a new head", func(s *state) { s.node, s.head = 102, 101 }, commit, 0},
+		{"with a new head", func(s *state) { s.node, s.head = 102, 101 }, beginCommit, 116},
+		{"with a new head far below the newest height", func(s *state) { farBehind(s); s.head = 101 }, commit, 0},
+		{"with a new head that cannot be undone", func(s *state) { s.node, s.head, s.singlesOnly = 102, 101, true }, commit, 0},
 		{"far behind", func(s *state) { farBehind(s); s.offered = false }, restore, 100},
 		{"far behind, and left so", farBehind, replay, 100 + checkpointHeights},
 		{"far behind, on an archive", func(s *state) { farBehind(s); s.archive = true }, run, 0},
@@ -52,8 +54,8 @@ func TestWhatADriverDoesNext(t *testing.T) {
 		{"on its way to a checkpoint", func(s *state) { s.replayed, s.checkpoint = 105, 110 }, replay, 110},
 		{"at a checkpoint", func(s *state) { s.replayed, s.checkpoint = 110, 110 }, seal, 0},
 		{"holding too many writes", func(s *state) { s.replayed, s.checkpoint, s.replayedItems = 105, 110, checkpointItems }, seal, 0},
-		{"with slow commits", func(s *state) { s.node, s.head, s.slowCommits = 170, 101, true }, beginCommit, 341},
-		{"with slow commits, before a landmark", func(s *state) { s.node, s.head, s.slowCommits = 4000, 4000, true }, beginCommit, 4096},
+		{"with slow commits", func(s *state) { s.node, s.head, s.slowCommits = 170, 101, true }, beginSkip, 341},
+		{"with slow commits, before a landmark", func(s *state) { s.node, s.head, s.slowCommits = 4000, 4000, true }, beginSkip, 4096},
 		{"during a slow commit", func(s *state) { s.committing, s.goesOnTo = true, 101 }, goOn, 0},
 		{"as far ahead of a slow commit as it may be", func(s *state) { s.committing, s.goesOnTo = true, 100 }, endCommit, 0},
 		{"at the halt height", func(s *state) { s.node, s.halt = 101, 100 }, drain, 0},
@@ -83,7 +85,10 @@ func TestNoCopySkipsAHeightThatItMustCommit(t *testing.T) {
 		s.archive, s.singlesOnly, s.slowCommits, s.offered = flag("archive"), flag("singles"), flag("slow"), flag("offered")
 
 		a := next(s)
-		if skips := a.verb == replay || a.verb == beginCommit; skips && (s.archive || s.singlesOnly || s.head < s.dissent || a.height > s.halt) {
+		if skips := a.verb == replay || a.verb == beginSkip; skips && (s.archive || s.singlesOnly || s.head < s.dissent || a.height > s.halt) {
+			t.Fatalf("%+v leads to %+v", s, a)
+		}
+		if a.verb == beginCommit && a.height > s.halt {
 			t.Fatalf("%+v leads to %+v", s, a)
 		}
 		if runs := a.verb == run || a.verb == replay; runs && (s.head >= s.node || s.head >= s.halt) {
