@@ -34,6 +34,15 @@ func (g *Genesis) IntervalBounds() (least, most time.Duration) {
 // Interval returns the block interval of the height that is being decided, as far as [Book.Reach] has told.
 func (b *Book) Interval() time.Duration { return b.At(b.Reached() + 1).BlockInterval.Duration }
 
+// usualInterval is that for which the node's small counts of heights were chosen.
+const usualInterval = 125 * time.Millisecond
+
+// Heights returns a small count of heights that also stands for a time, such as a lag that is no cause for concern.
+// Under intervals below 125 ms it grows, so that the time stays.
+func (b *Book) Heights(usual format.Height) format.Height {
+	return max(usual, usual*format.Height(usualInterval)/format.Height(max(b.Interval(), MinBlockInterval)))
+}
+
 // Span returns the least time that the heights above one and up to another have taken.
 func (b *Book) Span(above, to format.Height) (span time.Duration) {
 	for to > above {

@@ -27,6 +27,9 @@ func TestTheBookCountsTimeByEachHeightsInterval(t *testing.T) {
 	if book.Reach(100); before != 16 || book.MaxLag() != 40 {
 		t.Errorf("two seconds are %d heights, and then %d", before, book.MaxLag())
 	}
+	if got := book.Heights(6); got != 15 {
+		t.Errorf("750 ms are %d heights", got)
+	}
 	if least, most := g.IntervalBounds(); least != genesis.MinBlockInterval || most != time.Second {
 		t.Errorf("the council may set %v to %v", least, most)
 	}

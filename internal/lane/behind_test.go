@@ -9,7 +9,7 @@ import (
 func TestANodeThatIsFarBehindVerifiesOnlyWhatIsWaitedFor(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		synctest.Wait()
-		s.tip.Store(liveLag + 1)
+		s.tip.Store(uint64(s.limits.liveLag) + 1)
 		wanted, cut := s.withheld(1, 1)
 		other, _ := s.withheld(2, 1)
 		s.receiveBatch(1, wanted[0].Bytes)

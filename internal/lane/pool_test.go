@@ -198,7 +198,7 @@ func TestStuckLanesLeaveTheOthersTheirCredit(t *testing.T) {
 	p, _ := testPool(4)
 	p.addValid(newChain(3, 5, newTxs(1))...)
 	stuck := p.weight
-	for height := range format.Height(stuckAfter) {
+	for height := range p.limits.stuckAfter {
 		if p.others(0) != stuck || p.others(3) != 0 {
 			t.Fatalf("after %d cuts the others weigh %d and %d", height, p.others(0), p.others(3))
 		}

@@ -39,9 +39,9 @@ func TestSlowHeightsDoNotPutOffAReminder(t *testing.T) {
 		own, _ := s.withheld(0, 1)
 		s.receiveBatch(0, own[0].Bytes)
 		s.mu.Lock()
-		s.pool.limits.patience = 4 * stuckAfter
+		s.pool.limits.patience = 4 * s.pool.limits.stuckAfter
 		s.mu.Unlock()
-		for height := range format.Height(stuckAfter) {
+		for height := range s.pool.limits.stuckAfter {
 			time.Sleep(remindPeriod / 2)
 			s.Ordered(height+1, nil)
 		}

@@ -21,3 +21,6 @@ A row that was last touched before the change is refilled as if the new interval
 
 **All else that counts heights** asks the book of charters: the lag that a node may have, the lanes' limits, retention's bound on the age of a height, and the Go client's waits. `Genesis.MaxLag` is deleted, so that nothing can go on using the old figure.
 An application has no book, and keeps past heights by number. So each `Commit` tells it the interval. We first meant to put that into `Execute`, beside the other terms, but an idle application gets no such call.
+
+Some small counts of heights also stood for a time: the three that a node may lack and still be at the tip, the six by which a copy may trail, and the four cuts after which a lane counts as stuck. At 50 ms, a pause of 200 ms
+would have sent a node to catch-up, and an ordinary batch would have looked stuck, since three cuts are in flight when it arrives. `Book.Heights` stretches such a count under intervals below 125 ms, and the lanes' limits do the same.

@@ -86,7 +86,7 @@ func (n *node) Passed(height format.Height) bool {
 }
 
 func (n *node) feed() *Feed {
-	g := &genesis.Genesis{Validators: make([]genesis.Validator, 4)}
+	g := &genesis.Genesis{BlockInterval: genesis.Duration{Duration: time.Second}, Validators: make([]genesis.Validator, 4)}
 	return New(Config{Genesis: g, Network: n, Engine: n, Lanes: n, History: n, Catchup: n})
 }
 

@@ -112,7 +112,7 @@ func (d *driver) noteCommit(call *commitCall) error {
 	d.changed.Fire()
 	d.mu.Unlock()
 
-	if d.usage.Limit == 0 || before/usageHeights == height/usageHeights {
+	if every := d.history.Book().Heights(usageHeights); d.usage.Limit == 0 || before/every == height/every {
 		return nil
 	}
 	return d.readUsage(d.session.ctx)

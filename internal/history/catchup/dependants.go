@@ -151,7 +151,7 @@ func (s *Source) gatherStocks(ctx context.Context, own heights.Set, wanted map[m
 	}
 	validators := slices.DeleteFunc(s.peers.others(), func(peer mesh.Peer) bool { return int(peer) >= s.book.Slots() || s.backfill.writtenOff(peer) })
 	maps.DeleteFunc(wanted, func(peer mesh.Peer, _ heights.Set) bool { return !slices.Contains(validators, peer) })
-	settled := max(own.Top().Last, feed.LiveLag) - feed.LiveLag // The newest heights are on their way to all.
+	settled := own.Top().Last - min(own.Top().Last, s.book.Heights(feed.LiveLag)) // The newest heights are on their way to all.
 	lasting := sync.OnceValue(func() heights.Set {
 		some, err := s.history.Lasting()
 		if err != nil { // Pruning meets that fault too.

@@ -174,12 +174,12 @@ func TestTimeLeft(t *testing.T) {
 	for second := range 10 {
 		p.advance(began.Add(time.Duration(second)*time.Second), format.Height(1000-50*second))
 	}
-	if s := p.status(began, 450, 1000); s.Phase != Replaying || s.TimeLeft != 11*time.Second {
+	if s := p.status(began, 450, 1000, 3); s.Phase != Replaying || s.TimeLeft != 11*time.Second {
 		t.Errorf("gaining 50 heights a second: %+v", s)
 	}
 	p.begin(1, "ledger", began)
 	p.step(1, 3)
-	if s := p.status(began.Add(time.Second), 450, 1000); s.Phase != Restoring || s.TimeLeft != 3*time.Second || s.Detail != "restoring ledger" {
+	if s := p.status(began.Add(time.Second), 450, 1000, 3); s.Phase != Restoring || s.TimeLeft != 3*time.Second || s.Detail != "restoring ledger" {
 		t.Errorf("with one chunk of four after a second: %+v", s)
 	}
 }

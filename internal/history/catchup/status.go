@@ -50,7 +50,7 @@ func (s Status) Lag() format.Height { return s.Newest - s.Height }
 // Status returns the source's status.
 func (s *Source) Status() Status {
 	height, _ := s.config.History.Last()
-	status := s.progress.status(time.Now(), height, s.Newest())
+	status := s.progress.status(time.Now(), height, s.Newest(), s.book.Heights(feed.LiveLag))
 	var obstacle string
 	status.Backfill, obstacle = s.backfill.left()
 	scarce, dependants := s.neededBy()
@@ -179,7 +179,7 @@ func (p *progress) setObstacle(part format.Part, obstacle string) bool {
 	return news
 }
 
-func (p *progress) status(now time.Time, height, newest format.Height) Status {
+func (p *progress) status(now time.Time, height, newest, liveLag format.Height) Status {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := Status{Phase: Live, Height: height, Newest: newest}
@@ -197,7 +197,7 @@ func (p *progress) status(now time.Time, height, newest format.Height) Status {
 		}
 		slices.Sort(names)
 		s.Phase, details = Restoring, append(details, "restoring "+strings.Join(names, ", "))
-	case s.Lag() > feed.LiveLag:
+	case s.Lag() > liveLag:
 		if s.Phase = Replaying; p.gain > 0 {
 			s.TimeLeft = time.Duration(min(float64(s.Lag())/p.gain, 1e9) * float64(time.Second))
 		}
