@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/appkit/internal/store"
-	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/app/ranges"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -50,23 +50,34 @@ func TestALeapRequestsItsColdPagesTogether(t *testing.T) {
 	const accounts, written = 12_000, 600
 	key := func(i int) []byte { return fmt.Append(nil, "account", i) }
 	disk := &coldDisk{FS: vfs.NewMem()}
-	h := &Host{store: must.Get(store.Open(store.Options{
-		FS: disk, Dir: "app", Memory: 1 << 20, Keep: store.Retention{Least: 1, Most: 1}, SaveEvery: time.Hour, Log: slog.New(slog.DiscardHandler),
-		Genesis: func(g *store.Genesis) error {
-			for i := range accounts {
-				g.Set(key(i), bytes.Repeat([]byte{1}, 500))
-			}
-			return nil
-		},
-	}))}
-	defer h.Close()
-
-	var writes []byte
-	for i := range written {
-		writes = codec.AppendBytes(codec.AppendBytes(writes, key(i)), []byte("new"))
+	open := func(disk vfs.FS) *store.Store {
+		s := must.Get(store.Open(store.Options{
+			FS: disk, Dir: "app", Memory: 1 << 20, Keep: store.Retention{Least: 1, Most: 1}, SaveEvery: time.Hour, Log: slog.New(slog.DiscardHandler),
+			Genesis: func(g *store.Genesis) error {
+				for i := range accounts {
+					g.Set(key(i), bytes.Repeat([]byte{1}, 500))
+				}
+				return nil
+			},
+		}))
+		t.Cleanup(func() { _ = s.Close() })
+		must.Get(s.Commit(t.Context(), must.Get(s.Info()).Version, 1))
+		return s
 	}
+	s, peer := open(disk), open(vfs.NewMem())
+	draft := must.Get(peer.Begin(must.Get(peer.Info()).Version, 0, written))
+	for i := range written {
+		draft.Set(key(i), []byte("new"))
+	}
+	draft.EndItem(true)
+	version, _, err := draft.Finish()
+	must.Do(err)
+	must.Get(peer.Commit(t.Context(), version, 2))
+
+	leap := ranges.Want{Height: 2, Since: 1}
+	must.Get(s.HeldRanges())
 	disk.reads.Store(0)
-	must.Get(h.Apply(t.Context(), must.Get(h.store.Info()).Version, writes))
+	must.Get(s.ImportRange(leap, must.Get(peer.Info()).Root, must.Get(peer.ExportRange(leap)).Data))
 	reads, requests := disk.reads.Load(), disk.requests.Load()
 	if reads < written/2 {
 		t.Fatalf("the script has failed: %d keys took only %d reads", written, reads)

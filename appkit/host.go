@@ -91,6 +91,7 @@ type Host struct {
 	limit     sizeLimit
 	room      uint64
 	reads     time.Duration           // how far back the log reaches, or zero if there is none
+	interval  atomic.Int64            // between blocks, as last told
 	founders  func() map[Address]bool // or nil
 	schema    []byte                  // or nil
 	trials    trials
@@ -164,6 +165,7 @@ func Open(app App, options Options) (*Host, error) {
 	if options.Dir != "" {
 		memory = cmp.Or(int64(options.Memory)<<20, defaultMemory)
 	}
+	h.interval.Store(int64(options.Genesis.BlockInterval.Duration))
 	var reach store.Reach
 	if reads := cmp.Or(options.Reads, defaultReads); !options.Archive && options.Dir != "" {
 		h.reads = reads
@@ -221,7 +223,7 @@ func (h *Host) Close() error { return h.store.Close() }
 func (h *Host) Info(context.Context) (protocol.Info, error) {
 	info, err := h.store.Info()
 	info.Name, info.Release = h.app.Name, h.app.Version
-	info.Bundles, info.Proofs, info.Snapshots, info.ManyKeys, info.Leaps, info.Flat = true, true, true, true, true, true
+	info.Bundles, info.Proofs, info.Ranges, info.ManyKeys, info.Flat = true, true, true, true, true
 	info.RulesFrom, info.Usage.Limit, info.Context = h.rulesFrom, uint64(h.limit), h.app.Context
 	if info.OldestRules, info.NewestRules = h.app.OldestRules, h.app.newestRules(); h.schema != nil {
 		info.Schema = format.Sum(h.schema)
@@ -253,18 +255,11 @@ func (h *Host) Commit(ctx context.Context, version protocol.Version, height form
 }
 
 // Pace is told the block interval, so that reads reach as far back in time when the council has changed that.
-func (h *Host) Pace(blockInterval time.Duration) { h.store.SetReach(h.readHeights(blockInterval)) }
+func (h *Host) Pace(blockInterval time.Duration) {
+	h.interval.Store(int64(blockInterval))
+	h.store.SetReach(h.readHeights(blockInterval))
+}
 
 func (h *Host) readHeights(blockInterval time.Duration) int {
 	return int(h.reads / max(blockInterval, genesis.MinBlockInterval))
-}
-
-// Export returns one chunk of the state at a committed height.
-func (h *Host) Export(_ context.Context, height format.Height, index, importer int) (protocol.Chunk, error) {
-	return h.store.Export(height, index, importer)
-}
-
-// Import takes one chunk of another state, and commits that state once it is whole.
-func (h *Host) Import(_ context.Context, height format.Height, root format.Hash, chunk []byte) (protocol.ImportProgress, error) {
-	return h.store.Import(height, root, chunk)
 }

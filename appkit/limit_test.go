@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/app/ranges"
 )
 
 var notes = NewTable[uint64, string]("note")
@@ -166,13 +167,14 @@ func TestTheLimitFallsAlikeHoweverAStateWasReached(t *testing.T) {
 			h = openNotebook(t, limit, dir)
 			return h, settle(t, h, rest...)
 		},
-		"after a snapshot": func(t *testing.T) (*Host, []protocol.Result) {
+		"after a return by ranges": func(t *testing.T) (*Host, []protocol.Result) {
 			from, h := openNotebook(t, limit, ""), openNotebook(t, limit, "")
 			settle(t, from, first...)
 			root := noError(from.Info(t.Context())).Root
-			for missing := []int{0}; len(missing) > 0; {
-				missing = noError(h.Import(t.Context(), 1, root, noError(from.Export(t.Context(), 1, missing[0], 0)).Data)).Missing
-			}
+			all := ranges.Want{Height: 1}
+			noError(h.HeldRanges(t.Context()))
+			noError(h.ImportRange(t.Context(), all, root, noError(from.ExportRange(t.Context(), all)).Data))
+			noError(0, h.CommitRanges(t.Context(), 1, root))
 			return h, settle(t, h, rest...)
 		},
 	} {

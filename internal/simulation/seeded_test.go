@@ -105,6 +105,7 @@ var scaleEdits = []edit{
 	constant("internal/rules/order/keyset/table.go", "tableShards", "4"),
 	constant("internal/history/keys.go", "keptKeyMinutes", "40"),
 	constant("internal/history/prune.go", "minHeights", "8"),
+	constant("internal/app/ranges/plan.go", "drift", "2"),
 	constant("internal/history/catchup/restore.go", "snapshotTime", "400 * time.Millisecond"),
 	constant("internal/consensus/engine/store.go", "minKept", "4"),
 	constant("internal/consensus/engine/store.go", "fileRecords", "8"),

@@ -1,17 +1,60 @@
 # Ranges of a state
 
-**The problem.** A copy that is behind has two ways back, a leap and a snapshot. Both need a peer to hold one height still, and a leap's pages can be checked only all together.
-That gets worse as states grow. The aim is one way back, in which any peer serves any piece, and each piece is checked by itself against a certified root.
+**The problem.** A copy that was behind had two ways back, a leap and a snapshot. Both needed a peer to hold one height still, and a leap's pages could be checked only all together.
+No wiped validator had been seen to return under load with 15 million accounts: the import outlasted the peers' logs, so no leap could follow it. Four hostile peers could also take all leases.
 
-**What exists.** The store has both ends, and the node does not use them yet.
+**The decision.** An application on the kit has one way back. A range is the keys whose hashes share a prefix, so it is one subtree, and any peer proves it at any height that it can read. [The design](../../docs/design/catching-up.md#ranges) has the rules.
+The leap's pages, the kit's chunks, its leases and its landmarks are deleted. ABCI applications keep snapshots, since their roots prove no ranges.
 
-- A range is the keys whose hashes share a prefix of bits, so it is one subtree.
-- `Store.Range` serves a range at any kept height, with the hashes beside its path. It sends either all of its entries, or the net writes since another height. If those are too many for one reply, it says so, and the asker takes the two halves.
-- `Store.Absorb` applies a reply to a new version, and keeps that only if the subtree and the path give the root. The committed state is never touched.
+## Where the ranges wait
 
-A write that changes nothing is refused too, so that a peer cannot pad a true reply.
+| Option | Verdict |
+|---|---|
+| In the committed state, in place | No. One true range from a liar would destroy what may be the last state from which some results can be made. |
+| In a second store | By arithmetic only: every key would pass through a draft, a seal, a fold and the logs, at several times the cost of building pages from sorted entries. |
+| As versions in memory, as the first `Absorb` did | A cold key takes 700 bytes there, and nothing survives a crash. |
+| **A file for each range, and a branch in memory while the writes are few** | Chosen. A renewal hashes its whole range again. That costs no more than applying the writes once 3% of the keys have changed, and five minutes change more. |
 
-**The check.** `TestNoEditOfAReplyGivesAFalseRange` flips bytes, cuts replies short, and gives each reply for every other range. `FuzzRange` ran 141,000 inputs in a minute, and no reply gave a false range or changed the store.
-The first run of the fuzzer made only 15 calls in its minute. With `-fuzzminimizetime 0 -parallel 3` it ran normally.
+A short leap commits the branch, so it costs what it did, and keeps the copy's past. The branch ends at one write for each 32 records, where building anew becomes cheaper.
+Writes to the copy's own state are kept as writes. The first draft asked for smaller ranges once the branch was full, which would have fetched the same writes once for each halving.
 
-**What is left.** The calls in the applications' protocol, a fetcher that moves its target with the chain, and then the deletion of the leap and the snapshots. Serving has not been measured or tuned.
+## Which height
+
+A peer's "gone" and "not yet" prove nothing. An import of a snapshot therefore moves to a newer height only four times, ever more slowly, and can still wait two minutes for one that the only running copy has skipped.
+Ranges need not choose. A stalled request stays open, and another is made beside it at the newest height. Letting the peer choose the height was rejected, since a liar would choose ones that are about to expire.
+
+## Filling the link
+
+`TestAWipedCopyReturnsInLittleMoreThanItsStateDividedByItsLink` fetches 1 GiB in fake time, with round trips of 80 ms. The application is a model that takes no CPU, and the net writes are 200 kB a second. The figures are the time divided by state ÷ link.
+
+| Validators | Link, MB/s | Faults | First version | Now |
+|---|---|---|---|---|
+| 4 | 40 | | 1.44 | 1.18 |
+| 7 | 10 | 2 liars | 1.28 | 1.09 |
+| 7 | 10 | 2 stall; a crash | 1.20 | 1.09 |
+| 4 | 1.25 | It outlasts the logs | 1.12 | 1.10 |
+| 25 | 1.25 | That, 4 liars, 4 stall, and a crash | 1.99 | 1.19 |
+
+Counting the bytes by kind showed three causes, which were mended together.
+
+- The scheduler gave a peer one large call at a time, so the link idled for a round trip after each. A peer that is prompt now gets a second.
+- It copied an overdue piece every 4 s, and on a thin link every piece is overdue: 250 of 764 whole ranges were copies. A whole range is now overdue only after twice the usual time.
+- Blame ends long before such a fetch does, so the liars sent 124 false ranges. They are now passed over for the rest of it, and sent 16.
+
+A first rule allowed three renewals on their way for each missing range. A fetch that takes k times the logs' reach needs 2k for each, so a test on real stores never finished. Now only one missing range is guaranteed its place.
+
+## Serving
+
+A peer compares the two trees by their hashes, and rewinds through its log the buckets that it enters. The old merge of the log was quicker for all keys at once, but it parsed every unsaved write for each call, which thousands of calls cannot afford.
+The first buckets show whether a range has too many writes, and the asker is charged for the log that was read.
+
+## The check
+
+`TestNoEditOfAReplyGivesAFalseRange` flips bytes, cuts replies short, and gives each reply for every other range. A write that changes nothing is refused too, so that a peer cannot pad a true reply.
+`FuzzRange` makes only a few calls a minute on a busy machine unless it is run with `-fuzzminimizetime 0 -parallel 3`. The simulation's applications have sixteen keys and logs of their own reach, and it plants a bug each in the plan and the fetcher.
+A third, which left out the sync of history before the commit, was caught by none of 2,000 seeds. `TestResultsAreDurableBeforeAnImportPassesOverThem` covers that.
+
+## What is left
+
+- A wiped copy still runs its genesis first, which takes about as long as fetching as many accounts at 40 MB/s.
+- The ranges are hashed three times: when they come, at the last renewal, and when the pages are built.

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/proof"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/app/ranges"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -181,11 +182,15 @@ func BenchmarkStart(b *testing.B) {
 
 		options.Dir, options.Genesis = b.TempDir(), func(*Genesis) error { return nil }
 		other, root := must.Get(Open(options)), must.Get(s.Info()).Root
-		for progress := must.Get(other.Import(1, root, nil)); !progress.Done; {
-			var chunk protocol.Chunk
-			export.time(func() { chunk = must.Get(s.Export(0, progress.Missing[0], 0)) })
-			imports.time(func() { progress = must.Get(other.Import(1, root, chunk.Data)) })
+		commit(b, s, nil)
+		held := must.Get(other.HeldRanges())
+		for plan := ranges.Begin(held.Ranges, 0, 1, 0); !plan.Done(); {
+			w, _ := plan.Next(1)
+			var data []byte
+			export.time(func() { data = must.Get(s.ExportRange(w)).Data })
+			imports.time(func() { advance(plan, w, must.Get(other.ImportRange(w, root, data))) })
 		}
+		imports.time(func() { must.Do(other.CommitRanges(b.Context(), 1, root)) })
 		must.Get(0, s.Close())
 		must.Get(0, other.Close())
 	}
@@ -236,7 +241,7 @@ func BenchmarkPastProof(b *testing.B) {
 	b.ReportMetric(save.cpu.Seconds()*1000/heights, "save-cpu-ms")
 }
 
-// BenchmarkWrites merges what a copy has missed in 30 s at 30,000 uniform writes a second.
+// BenchmarkWrites serves what a copy has missed in 30 s at 30,000 uniform writes a second.
 func BenchmarkWrites(b *testing.B) {
 	const heights, heightsEachSave = 200, 36
 	options := benchOptions(b)
@@ -251,8 +256,9 @@ func BenchmarkWrites(b *testing.B) {
 	var merge stopwatch
 	for b.Loop() {
 		merge.time(func() {
-			for page := range protocol.WritesPages {
-				must.Do(s.Writes(3, heights-2, page, atOnce, func([]trie.Change) error { return nil }))
+			for plan := ranges.Begin(ranges.Uniform[format.Height](3), 0, heights-2, 0); !plan.Done(); {
+				w, _ := plan.Next(0)
+				advance(plan, w, trie.RangeKind(must.Get(s.ExportRange(w)).Data[0]) == trie.RangeLarge)
 			}
 		})
 	}

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/app/ranges"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
 )
@@ -137,32 +138,27 @@ func TestImportResumesAfterACrashAtEveryWrite(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	const height = 9
 	old, imported := model{"old": "1", "bulk1": "old"}, bulk(5, "x")
-	source, root := open(t, optionsFor(vfs.NewMem(), imported)), imported.root()
-	chunks := make([][]byte, must.Get(source.Export(0, 0, 0)).Count)
-	for i := range chunks {
-		chunks[i] = must.Get(source.Export(0, i, 0)).Data
-	}
+	source, root := peerAt(t, height, imported), imported.root()
+	var total int
 	all := crashes(func(fs vfs.FS, kept *atomic.Int64) {
 		s := must.Get(Open(optionsFor(fs, old)))
 		commit(t, s, nil)
-		for _, chunk := range slices.Backward(chunks) {
-			must.Get(s.Import(height, root, chunk))
-			kept.Add(1)
-		}
+		total = fetch(t, s, source, 1, height, func(ranges.Want) { kept.Add(1) })
+		must.Do(s.CommitRanges(t.Context(), height, root))
+		kept.Add(1)
 		must.Get(0, s.Close())
 	})
 	for _, c := range all {
 		s := must.Get(Open(optionsFor(c.fs, old)))
-		info := must.Get(s.Info())
-		if whole := info.Height == height && info.Root == root; !whole && (info.Root != old.root() || c.promised == int64(len(chunks))) {
+		info, fetched := must.Get(s.Info()), 0
+		if whole := info.Height == height && info.Root == root; !whole && (info.Root != old.root() || c.promised > int64(total)) {
 			t.Fatalf("after a crash at %s it has %+v", c.at, info)
+		} else if !whole {
+			fetched = fetch(t, s, source, 1, height, nil)
+			must.Do(s.CommitRanges(t.Context(), height, root))
 		}
-		fetched := 0
-		for progress := must.Get(s.Import(height, root, nil)); !progress.Done; fetched++ {
-			progress = must.Get(s.Import(height, root, chunks[progress.Missing[0]]))
-		}
-		if info := must.Get(s.Info()); info.Root != root || info.Durable != height || fetched > len(chunks)-int(c.promised) {
-			t.Fatalf("after a crash at %s it fetched %d chunks, and has %+v", c.at, fetched, info)
+		if info := must.Get(s.Info()); info.Root != root || info.Durable != height || fetched > max(total-int(c.promised), 0) {
+			t.Fatalf("after a crash at %s it fetched %d ranges, and has %+v", c.at, fetched, info)
 		}
 		must.Get(0, s.Close())
 	}
@@ -171,7 +167,7 @@ func TestImportResumesAfterACrashAtEveryWrite(t *testing.T) {
 
 func TestImportReplacesALiveState(t *testing.T) {
 	want := bulk(20, "x")
-	source, root := open(t, optionsFor(vfs.NewMem(), want)), want.root()
+	source, root := peerAt(t, 7, want), want.root()
 	options := optionsFor(vfs.NewMem(), model{"old": "0"})
 	options.Archive = true
 	s := open(t, options)
@@ -182,27 +178,27 @@ func TestImportReplacesALiveState(t *testing.T) {
 	reader, release, _ := s.Read(5)
 	defer release()
 
-	if _, err := s.Import(3, root, must.Get(s.Export(5, 0, 0)).Data); !errors.Is(err, protocol.ErrBadChunk) {
-		t.Errorf("a chunk of another state returns %v", err)
+	must.Get(s.HeldRanges())
+	if _, err := s.ImportRange(ranges.Want{Height: 7}, root, must.Get(s.ExportRange(ranges.Want{Height: 5})).Data); !errors.Is(err, protocol.ErrBadChunk) {
+		t.Errorf("a range of another state returns %v", err)
 	}
-	for progress := must.Get(s.Import(3, root, nil)); !progress.Done; {
-		progress = must.Get(s.Import(3, root, must.Get(source.Export(0, slices.Max(progress.Missing), 0)).Data))
-	}
+	fetch(t, s, source, 5, 7, nil)
+	must.Do(s.CommitRanges(t.Context(), 7, root))
 	if _, _, err := draft.Finish(); !errors.Is(err, protocol.ErrUnknownVersion) {
 		t.Errorf("a draft on the old state finishes with %v", err)
 	}
 	if value := must.Get(reader.Get([]byte("old"))); string(value) != "5" {
 		t.Errorf("a read in progress finds %q", value)
 	}
-	must.Get(s.Commit(t.Context(), must.Get(execute(s, must.Get(s.Info()).Version, model{"new": "1"})), 6))
+	must.Get(s.Commit(t.Context(), must.Get(execute(s, must.Get(s.Info()).Version, model{"new": "1"})), 8))
 	must.Get(0, s.Close())
 
 	s = open(t, options)
-	for height, want := range map[format.Height]model{2: {"old": "2"}, 3: want, 6: want.with(model{"new": "1"})} {
+	for height, want := range map[format.Height]model{2: {"old": "2"}, 7: want, 8: want.with(model{"new": "1"})} {
 		must.Get(0, checkHeight(s, height, want))
 	}
-	if _, _, err := s.Read(4); !errors.Is(err, protocol.ErrHeightNotKept) {
-		t.Errorf("a height that the import undid returns %v", err)
+	if _, _, err := s.Read(6); !errors.Is(err, protocol.ErrHeightNotKept) {
+		t.Errorf("a height that the import skipped returns %v", err)
 	}
 }
 

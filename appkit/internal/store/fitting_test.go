@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/ranges"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -28,5 +29,5 @@ func TestPastHeightsLeaveTheMemoryToTheLogWhenItIsShort(t *testing.T) {
 		t.Errorf("its past heights take %d bytes of memory", kept)
 	}
 	must.Do(checkHeight(s, 1, at(1)))
-	must.Get(s.Export(1, 0, 0))
+	must.Get(s.ExportRange(ranges.Want{Height: 1}))
 }

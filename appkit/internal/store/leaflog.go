@@ -72,6 +72,7 @@ type trail struct {
 	segments []*segment
 	index    int // of the step, in the first segment
 	end      state
+	allowed  *allowance // or nil
 }
 
 // since returns the trail of the first step at a height or above it, if there is one.
@@ -82,7 +83,7 @@ func (l *leafLog) since(height format.Height) (*trail, bool) {
 	if len(segments) == 0 {
 		return nil, false
 	}
-	return &trail{segments[0].steps[index], l, segments, index, state{l.end.height, l.end.tree.Hold()}}, true
+	return &trail{segments[0].steps[index], l, segments, index, state{l.end.height, l.end.tree.Hold()}, nil}, true
 }
 
 // stepsSince returns the segments from the first step at a height or above it, and the index of that step.
@@ -100,9 +101,12 @@ func (t *trail) release() { t.end.tree.Release() }
 
 // past is the [trie.Past] of the trail's step, as seen from its end.
 func (t *trail) past(region trie.Region) (map[string][]byte, error) {
-	values, err := t.log.firstRecords(t.segments, t.index, region)
+	values, scanned, err := t.log.firstRecords(t.segments, t.index, region)
 	if pruned := t.log.checkUnpruned(t.height); pruned != nil {
 		return nil, pruned
+	}
+	if err == nil && t.allowed != nil && region >= trie.FirstBucket {
+		err = t.allowed.spend(scanned + len(values)*trie.RecordOverhead)
 	}
 	return values, err
 }
@@ -143,15 +147,16 @@ func cellsSince(segments []*segment, step int) iter.Seq[cellRow] {
 
 var errCrowded = fmt.Errorf("%w: too much has changed beside that key", protocol.ErrHeightNotKept)
 
-// firstRecords returns the value in each key's first record in a region, from a step of the first segment on.
-func (l *leafLog) firstRecords(segments []*segment, step int, region trie.Region) (map[string][]byte, error) {
+// firstRecords returns the value in each key's first record in a region, from a step of the first segment on, and the bytes of all that it has read.
+func (l *leafLog) firstRecords(segments []*segment, step int, region trie.Region) (_ map[string][]byte, scanned int, _ error) {
 	l.dbMu.RLock()
 	defer l.dbMu.RUnlock()
 	if l.db == nil {
-		return nil, errClosed
+		return nil, 0, errClosed
 	}
 	values, size := map[string][]byte{}, int64(0)
 	take := func(r record) {
+		scanned += len(r.key) + len(r.value)
 		if _, known := values[string(r.key)]; !known && r.step >= step && size <= maxRecalledBytes {
 			values[string(r.key)] = bytes.Clone(r.value)
 			size += int64(trie.RecordOverhead + len(r.key) + len(r.value))
@@ -165,13 +170,13 @@ func (l *leafLog) firstRecords(segments []*segment, step int, region trie.Region
 			continue
 		}
 		if err := l.readCell(cellKey(c.from(), c.kind, region), take); err != nil {
-			return nil, fmt.Errorf("read the changes after height %d: %w", c.from(), err)
+			return nil, 0, fmt.Errorf("read the changes after height %d: %w", c.from(), err)
 		}
 		if size > maxRecalledBytes {
-			return nil, errCrowded
+			return nil, 0, errCrowded
 		}
 	}
-	return values, nil
+	return values, scanned, nil
 }
 
 func (l *leafLog) readCell(key []byte, yield func(record)) error {
@@ -225,7 +230,7 @@ func (l *leafLog) writeShortcut(w *tableWriter, across []*segment) (*segment, er
 		if !changed[region] {
 			continue
 		}
-		values, err := l.firstRecords(across, 0, region)
+		values, _, err := l.firstRecords(across, 0, region)
 		if err != nil {
 			return nil, err
 		}

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/proof"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/app/ranges"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
@@ -144,8 +145,7 @@ func TestTheLogKeepsItsReachAndNoMore(t *testing.T) {
 	}
 }
 
-// An export takes the whole tree, which no peer may demand of a height ten minutes back.
-func TestAfterARestartOnlyRecentHeightsAreExported(t *testing.T) {
+func TestAfterARestartEveryLoggedHeightIsExported(t *testing.T) {
 	options := reaching(vfs.NewMem(), 100)
 	s := open(t, options)
 	for height := range 10 {
@@ -153,11 +153,15 @@ func TestAfterARestartOnlyRecentHeightsAreExported(t *testing.T) {
 	}
 	must.Do(s.Close())
 	s = open(t, options)
-	if _, err := trie.ParseChunk(model{"a": "7"}.root(), must.Get(s.Export(7, 0, 0)).Data); err != nil {
-		t.Error(err)
+	for height := format.Height(1); height <= 10; height++ {
+		must.Get(trie.ParseRange(model{"a": fmt.Sprint(height)}.root(), trie.Range{}, must.Get(s.ExportRange(ranges.Want{Height: height})).Data))
 	}
-	if _, err := s.Export(6, 0, 0); !errors.Is(err, protocol.ErrHeightNotKept) {
-		t.Errorf("an older height: %v", err)
+}
+
+// extend applies to a forest the net writes between two heights of a small store. It takes the forest for empty if the first is zero.
+func extend(follower *trie.Forest, s *Store, from, to format.Height, root trie.Hash) {
+	for _, half := range (trie.Range{}).Halves() {
+		follower.Extend(must.Get(trie.ParseRange(root, half, must.Get(s.ExportRange(ranges.Want{Range: half, Height: to, Since: from})).Data)).Changes)
 	}
 }
 
@@ -225,7 +229,7 @@ func TestTheLogKeepsItsHeightsInTheLastFifthOfADisk(t *testing.T) {
 func TestWritesAreMergedWhileHeightsAreCommittedAndSaved(t *testing.T) {
 	dice, s := rand.New(rand.NewPCG(5, 6)), open(t, reaching(vfs.NewMem(), 1000))
 	commit(t, s, randomWrites(dice, 50, 200, 1))
-	done := make(chan struct{})
+	first, done := must.Get(s.Info()).Root, make(chan struct{})
 	var others sync.WaitGroup
 	repeat := func(f func()) {
 		others.Go(func() {
@@ -242,9 +246,8 @@ func TestWritesAreMergedWhileHeightsAreCommittedAndSaved(t *testing.T) {
 	repeat(func() {
 		want, follower := must.Get(s.Info()), trie.NewForest()
 		defer follower.Close()
-		for page := range protocol.WritesPages {
-			must.Do(s.Writes(0, want.Height, page, atOnce, func(writes []trie.Change) error { follower.Extend(writes); return nil }))
-		}
+		extend(follower, s, 0, 1, first)
+		extend(follower, s, 1, want.Height, want.Root)
 		head := follower.Head()
 		if head.Release(); head.Hash() != want.Root {
 			t.Errorf("the writes up to %d lead to another root", want.Height)
@@ -268,18 +271,15 @@ func TestMergedWritesLeadToTheLaterRoot(t *testing.T) {
 	}
 	follower, from := trie.NewForest(), format.Height(0)
 	defer follower.Close()
-	extend := func(writes []trie.Change) error { follower.Extend(writes); return nil }
 	for _, to := range []format.Height{1, 2, 7, 17, 28, 30, 33, 34} { // The last six are not saved.
-		for page := range protocol.WritesPages {
-			must.Do(s.Writes(from, to, page, atOnce, extend))
-		}
+		extend(follower, s, from, to, roots[to])
 		head := follower.Head()
 		if head.Release(); head.Hash() != roots[to] {
 			t.Fatalf("the writes from %d to %d lead to another root", from, to)
 		}
 		from = to
 	}
-	if err := s.Writes(17, 35, 0, atOnce, extend); !errors.Is(err, protocol.ErrHeightNotKept) {
+	if _, err := s.ExportRange(ranges.Want{Height: 35, Since: 17}); !errors.Is(err, protocol.ErrHeightNotKept) {
 		t.Errorf("writes into the future: %v", err)
 	}
 }
@@ -300,9 +300,7 @@ func TestTheWritesBetweenAnyTwoHeightsLeadFromTheOneToTheOther(t *testing.T) {
 		for to := from + 1; to <= last; to++ {
 			follower := trie.NewForest()
 			for _, leap := range [][2]format.Height{{0, from}, {from, to}} {
-				for page := range protocol.WritesPages {
-					must.Do(s.Writes(leap[0], leap[1], page, atOnce, func(writes []trie.Change) error { follower.Extend(writes); return nil }))
-				}
+				extend(follower, s, leap[0], leap[1], roots[leap[1]])
 			}
 			head := follower.Head()
 			if head.Release(); head.Hash() != roots[to] {
@@ -377,5 +375,3 @@ func TestAStoreOfTheFirstReleaseKeepsItsPastHeights(t *testing.T) {
 		must.Do(s.Close())
 	}
 }
-
-func atOnce(work func()) { work() }

@@ -43,7 +43,17 @@ func (d *disk) load(b *builder) error {
 		return explain(err)
 	}
 	b.savedSize = &size
-	return loadGroups(b, d.readCells)
+	return loadGroups(b, explained(d.readCells))
+}
+
+// explained has a reader of the saved state name the remedy for its failures.
+func explained(read func(int, *shardGroup) error) func(int, *shardGroup) error {
+	return func(first int, into *shardGroup) error {
+		if err := read(first, into); err != nil {
+			return explain(err)
+		}
+		return nil
+	}
 }
 
 // loadGroups gives a builder the shards in order, and reads some groups ahead. Read is given the index of a group's first shard.
@@ -61,7 +71,7 @@ func loadGroups(b *builder, read func(first int, into *shardGroup) error) error 
 	for next := range trie.Shards/groupShards + groupReaders {
 		reader := &ahead[next%groupReaders]
 		if reader.done.Wait(); reader.err != nil {
-			return explain(reader.err)
+			return reader.err
 		}
 		group := reader.group
 		if reader.group = (shardGroup{}); next*groupShards < trie.Shards {
@@ -148,7 +158,7 @@ func (d *disk) loadTips(b *builder) error {
 		return err
 	}
 	d.pages.reserve(slices.Max(saved.Shards[:]))
-	return loadGroups(b, func(first int, into *shardGroup) error {
+	return loadGroups(b, explained(func(first int, into *shardGroup) error {
 		err := d.readTips(first, into)
 		for i := 0; i < groupShards && err == nil; i++ {
 			if s := &into[i]; slices.ContainsFunc(s.tips, func(tip trie.Change) bool { return tip.IsStub() }) {
@@ -158,7 +168,7 @@ func (d *disk) loadTips(b *builder) error {
 			}
 		}
 		return err
-	})
+	}))
 }
 
 func (d *disk) readTips(first int, into *shardGroup) (err error) {

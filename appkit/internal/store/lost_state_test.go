@@ -48,10 +48,8 @@ func TestAnArchiveKeepsItsHeightsIfItsStateIsLostOrOld(t *testing.T) {
 	must.Get(vfs.Clone(fs, fs, "backup", "store/state"))
 	s := open(t, options)
 	for _, height := range []format.Height{6, 20} {
-		source := open(t, optionsFor(vfs.NewMem(), at(height)))
-		if !must.Get(s.Import(height, at(height).root(), must.Get(source.Export(0, 0, 0)).Data)).Done {
-			t.Fatal("the import needs more than one chunk")
-		}
+		fetch(t, s, peerAt(t, height, at(height)), height-1, height, nil)
+		must.Do(s.CommitRanges(t.Context(), height, at(height).root()))
 	}
 	for height := range format.Height(10) {
 		if err := checkHeight(s, height, at(height)); err != nil {

@@ -20,6 +20,7 @@ import (
 
 	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/ranges"
 	"tidewater.example/megablock/internal/base/durable"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
@@ -121,9 +122,9 @@ func TestAStateOnDiskMatchesOneInMemory(test *testing.T) {
 				must.Do(sameProofs(paged, whole, height, rapid.SliceOfN(keys, 1, 20).Draw(t, "keys")))
 			},
 			"export": func(t *rapid.T) {
-				height := must.Get(whole.Info()).Height
-				if !bytes.Equal(must.Get(paged.Export(height, 0, 0)).Data, must.Get(whole.Export(height, 0, 0)).Data) {
-					t.Fatal("the chunks differ")
+				all := ranges.Want{Height: must.Get(whole.Info()).Height}
+				if !bytes.Equal(must.Get(paged.ExportRange(all)).Data, must.Get(whole.ExportRange(all)).Data) {
+					t.Fatal("the ranges differ")
 				}
 			},
 			"save":    func(*rapid.T) { must.Do(errors.Join(paged.saver.save(), whole.saver.save())) },
@@ -206,7 +207,7 @@ func TestADamagedPageNeverReadsAsAbsent(t *testing.T) {
 	content := must.Get(durable.ReadFile(sound, path))
 	uses := []func(*Store) error{
 		func(s *Store) error { return checkHeight(s, 0, want) },
-		func(s *Store) error { _, err := s.Export(0, 0, 0); return err },
+		func(s *Store) error { _, err := s.ExportRange(ranges.Want{}); return err },
 		func(s *Store) error {
 			d := must.Get(s.Begin(must.Get(s.Info()).Version, 0, 0))
 			for key := range want {
@@ -235,13 +236,13 @@ func TestADamagedPageNeverReadsAsAbsent(t *testing.T) {
 	}
 }
 
-// The state begins whole in the database, as the first release had it. It is converted, swept, and replaced by a snapshot.
+// The state begins whole in the database, as the first release had it. It is converted, swept, and replaced by ranges.
 func TestPagesSurviveACrashAtEveryWrite(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	const heights, memory = 8, 2000
 	states := []model{crowded(60)}
 	imported := crowded(90).with(model{"imported": "1"})
-	chunk := must.Get(open(t, optionsFor(vfs.NewMem(), imported)).Export(0, 0, 0)).Data
+	source := peerAt(t, heights+1, imported)
 	all := crashes(func(fs vfs.FS, durable *atomic.Int64) {
 		var s *Store
 		for h := 1; h <= heights; h++ {
@@ -259,7 +260,8 @@ func TestPagesSurviveACrashAtEveryWrite(t *testing.T) {
 			durable.Store(int64(h))
 		}
 		states = append(states, imported)
-		must.Get(s.Import(heights+1, imported.root(), chunk))
+		fetch(t, s, source, heights, heights+1, nil)
+		must.Do(s.CommitRanges(t.Context(), heights+1, imported.root()))
 		durable.Store(heights + 1)
 		must.Do(s.Close())
 	})

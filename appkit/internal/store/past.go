@@ -38,32 +38,6 @@ func (t *trail) reader() (*trie.Reader, func(), error) {
 	return reader, func() { release(); t.release() }, nil
 }
 
-// revive returns the whole tree of a height that would be in memory but for a restart, so that it can still
-// be exported after every validator has restarted. It unlocks the mutex meanwhile.
-func (s *Store) revive(height format.Height) (*trie.Tree, error) {
-	t := s.trailAt(height)
-	if t == nil {
-		return nil, s.notKept(height)
-	}
-	defer t.release()
-	if s.height()-height > s.window {
-		return nil, s.notKept(height)
-	}
-	s.mu.Unlock()
-	defer s.mu.Lock()
-	s.reviveMu.Lock()
-	defer s.reviveMu.Unlock()
-	tree, err := t.end.tree.Rewind(t.past, trie.FirstBucket, trie.Regions)
-	if err == nil && tree.Hash() != t.root {
-		tree.Release()
-		err = trie.ErrWrongPast
-	}
-	if err != nil {
-		return nil, fmt.Errorf("revive height %d: %w", height, err)
-	}
-	return tree, nil
-}
-
 func (s *Store) notKept(height format.Height) error {
 	if s.committed == nil {
 		return errClosed
@@ -84,14 +58,6 @@ func (s *Store) nextKept(height format.Height) format.Height {
 	}
 	for _, k := range s.kept {
 		consider(k.height)
-	}
-	for _, l := range s.leases {
-		consider(l.height)
-	}
-	for _, landmark := range s.landmarks {
-		if landmark.tree != nil {
-			consider(landmark.height)
-		}
 	}
 	if t, found := s.saver.disk.log.since(max(height+1, s.logFloor())); found {
 		consider(t.height)

@@ -13,7 +13,9 @@ import (
 
 	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/proof"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/app/ranges"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
 )
@@ -33,14 +35,69 @@ func servePast(t testing.TB) (*Store, []model) {
 
 // rangeAround returns the range of so many bits that has a key.
 func rangeAround(key string, bits int) trie.Range {
-	return trie.Range{Prefix: trie.PathOf([]byte(key)), Bits: bits}
+	return ranges.Around(trie.PathOf([]byte(key)), bits)
+}
+
+// peerAt returns a store that has a state at a height.
+func peerAt(t testing.TB, height format.Height, state model) *Store {
+	return openAt(t, optionsFor(vfs.NewMem(), state), height)
+}
+
+func openAt(t testing.TB, options Options, height format.Height) *Store {
+	s := open(t, options)
+	must.Get(s.Commit(t.Context(), must.Get(s.Info()).Version, height))
+	return s
+}
+
+func advance(plan *ranges.Plan, w ranges.Want, tooLarge bool) {
+	if tooLarge {
+		plan.TooLarge(w)
+	} else {
+		plan.Served(w)
+	}
+}
+
+func rootAt(s *Store, height format.Height) trie.Hash {
+	reader, release, err := s.Read(height)
+	must.Do(err)
+	defer release()
+	return must.Get(reader.RangeHash(trie.Range{}))
+}
+
+// fetch has a store import all that it lacks of a peer's height, and returns how many ranges that was. It tells took of each, unless that is nil.
+func fetch(t testing.TB, s, peer *Store, floor, height format.Height, took func(ranges.Want)) (count int) {
+	t.Helper()
+	for plan := ranges.Begin(must.Get(s.HeldRanges()).Ranges, floor, height, 0); !plan.Done(); {
+		w, _ := plan.Next(height)
+		tooLarge := must.Get(s.ImportRange(w, rootAt(peer, height), must.Get(peer.ExportRange(w)).Data))
+		if advance(plan, w, tooLarge); !tooLarge {
+			if count++; took != nil {
+				took(w)
+			}
+		}
+	}
+	return count
+}
+
+// stagedRoot returns the root of what a store's stage holds, at whatever heights. The branch, if there is one, must agree.
+func stagedRoot(t interface{ Fatal(...any) }, s *Store) trie.Hash {
+	var all []trie.Change
+	r := parcelReader{stage: &s.stage}
+	for _, part := range s.stage.parcels {
+		all = append(all, must.Get(r.entries(part))...)
+	}
+	root := trie.HashOf(all)
+	if s.stage.branch != nil && s.stage.branch.Hash() != root {
+		t.Fatal("the branch differs from the parcels")
+	}
+	return root
 }
 
 // mixed returns a state that has another's keys in a range.
 func (m model) mixed(other model, within trie.Range) model {
 	mixed := m.with(nil)
 	for key := range m.with(other) {
-		if within.Has(new(trie.PathOf([]byte(key)))) {
+		if within.Has(trie.PathOf([]byte(key))) {
 			mixed[key] = other[key]
 		}
 	}
@@ -50,20 +107,21 @@ func (m model) mixed(other model, within trie.Range) model {
 func TestAnyRangeComesWholeOrAsWrites(test *testing.T) {
 	peer, states := servePast(test)
 	rapid.Check(test, func(t *rapid.T) {
-		from, to := format.Height(rapid.IntRange(0, rangeHeights).Draw(t, "from")), rapid.IntRange(0, rangeHeights).Draw(t, "to")
+		from, to := format.Height(rapid.IntRange(1, rangeHeights).Draw(t, "from")), rapid.IntRange(0, rangeHeights).Draw(t, "to")
 		key := rapid.SampledFrom(slices.Concat(crowdedKeys(), someKeys)).Draw(t, "key")
-		within, since := rangeAround(key, rapid.OneOf(rapid.IntRange(0, 24), rapid.IntRange(0, 256)).Draw(t, "bits")), &from
+		w := ranges.Want{Range: rangeAround(key, rapid.OneOf(rapid.IntRange(0, 24), rapid.IntRange(0, 256)).Draw(t, "bits")), Height: format.Height(to), Since: from}
 		if rapid.Bool().Draw(t, "whole") {
-			since = nil
+			w.Since = 0
 		}
 		s := must.Get(Open(pagedOptions(vfs.NewMem(), states[from], rapid.SampledFrom([]int64{0, 1}).Draw(t, "memory"))))
 		defer s.Close()
-		reply := must.Get(peer.Range(within, since, format.Height(to)))
-		id := must.Get(s.Absorb(must.Get(s.Info()).Version, states[to].root(), within, reply))
-		if must.Get(s.Seal(id)) != states[from].mixed(states[to], within).root() {
+		must.Get(s.Commit(test.Context(), must.Get(s.Info()).Version, from))
+		must.Get(s.HeldRanges())
+		reply := must.Get(peer.ExportRange(w)).Data
+		if must.Get(s.ImportRange(w, states[to].root(), reply)) || stagedRoot(t, s) != states[from].mixed(states[to], w.Range).root() {
 			t.Fatalf("a reply of kind %d leads to another state", reply[0])
 		}
-		if kind := trie.RangeKind(reply[0]); since != nil && kind == trie.RangeWhole || since == nil && kind == trie.RangeWrites {
+		if kind := trie.RangeKind(reply[0]); w.Since != 0 && kind == trie.RangeWhole || w.Since == 0 && kind == trie.RangeWrites {
 			t.Fatalf("a reply of kind %d", kind)
 		}
 	})
@@ -75,24 +133,11 @@ func TestALargeStateComesInRangesOfBoundedSize(t *testing.T) {
 	for i := range 200 {
 		first[fmt.Sprint("key", i)], second[fmt.Sprint("key", i+20)] = strings.Repeat("a", 50_000), strings.Repeat("b", 50_000)
 	}
-	peer, s := open(t, pagedOptions(vfs.NewMem(), first, 1<<20)), open(t, optionsFor(vfs.NewMem(), model{"stale": "1"}))
+	peer, s := openAt(t, pagedOptions(vfs.NewMem(), first, 1<<20), 1), open(t, optionsFor(vfs.NewMem(), model{"stale": "1"}))
 	commit(t, peer, second)
-	id := must.Get(s.Info()).Version
-	var from *format.Height
-	for to, want := range []model{first, first.with(second)} {
-		replies := 0
-		for missing := []trie.Range{{}}; len(missing) > 0; replies++ {
-			within := missing[0]
-			reply := must.Get(peer.Range(within, from, format.Height(to)))
-			if next := must.Get(s.Absorb(id, want.root(), within, reply)); next != 0 {
-				id, missing = next, missing[1:]
-			} else {
-				halves := within.Halves()
-				missing = append(missing[1:], halves[:]...)
-			}
-		}
-		if from = new(format.Height(to)); must.Get(s.Seal(id)) != want.root() || replies < 3 || replies > 30 {
-			t.Fatalf("%d replies have not led to height %d", replies, to)
+	for i, want := range []model{first, first.with(second)} {
+		if replies := fetch(t, s, peer, 0, format.Height(i+1), nil); stagedRoot(t, s) != want.root() || replies > 16 {
+			t.Fatalf("%d replies have not led to height %d", replies, i+1)
 		}
 	}
 }
@@ -108,43 +153,58 @@ const trialHeight = format.Height(2)
 
 func newRangeTrial(t testing.TB) rangeTrial {
 	peer, states := servePast(t)
-	return rangeTrial{peer, open(t, pagedOptions(vfs.NewMem(), states[trialHeight], 20_000)), states, states[rangeHeights].root()}
+	return rangeTrial{peer, openAt(t, pagedOptions(vfs.NewMem(), states[trialHeight], 20_000), trialHeight), states, states[rangeHeights].root()}
 }
 
-// give reports whether the store has taken a reply. That must then give the true range, and otherwise nothing may have changed.
+// give reports whether the store has taken a reply, on top of its committed state and of a whole range that it has imported.
+// That must then give the true range, and otherwise nothing may have changed.
 func (r rangeTrial) give(t testing.TB, within trie.Range, reply []byte) (taken bool) {
 	before := must.Get(r.store.Info())
-	id, err := r.store.Absorb(before.Version, r.root, within, reply)
-	if err == nil && (id == 0 || must.Get(r.store.Seal(id)) != r.states[trialHeight].mixed(r.states[rangeHeights], within).root()) {
-		t.Fatalf("the reply %x gives a false range", reply)
-	} else if err != nil && !errors.Is(err, trie.ErrNotTheRange) {
-		t.Fatal(err)
+	for _, imported := range []bool{false, true} {
+		r.store.stage.release()
+		r.store.stage.drop(func(*parcel) bool { return true })
+		must.Get(r.store.HeldRanges())
+		if own := (ranges.Want{Range: within, Height: trialHeight}); imported {
+			must.Get(r.store.ImportRange(own, before.Root, must.Get(r.store.ExportRange(own)).Data))
+		}
+		tooLarge, err := r.store.ImportRange(ranges.Want{Range: within, Height: rangeHeights, Since: trialHeight}, r.root, reply)
+		switch root := stagedRoot(t, r.store); {
+		case err == nil && (tooLarge || root != r.states[trialHeight].mixed(r.states[rangeHeights], within).root()):
+			t.Fatalf("the reply %x gives a false range", reply)
+		case err != nil && !errors.Is(err, protocol.ErrBadChunk):
+			t.Fatal(err)
+		case err != nil && root != before.Root, must.Get(r.store.Info()).Root != before.Root:
+			t.Fatalf("the reply %x has changed the store", reply)
+		case imported && taken != (err == nil):
+			t.Fatalf("the reply %x is taken only in one case", reply)
+		}
+		taken = err == nil
 	}
-	if r.store.Release(id); len(r.store.versions) != 1 || must.Get(r.store.Info()).Root != before.Root {
-		t.Fatalf("the reply %x has changed the store", reply)
-	}
-	return err == nil
+	return taken
 }
 
-func (r rangeTrial) honest(within trie.Range) [][]byte {
-	return [][]byte{must.Get(r.peer.Range(within, nil, rangeHeights)), must.Get(r.peer.Range(within, new(trialHeight), rangeHeights))}
+func (r rangeTrial) honest(within trie.Range) (replies [][]byte) {
+	for _, since := range []format.Height{0, trialHeight} {
+		replies = append(replies, must.Get(r.peer.ExportRange(ranges.Want{Range: within, Height: rangeHeights, Since: since})).Data)
+	}
+	return replies
 }
 
 func TestNoEditOfAReplyGivesAFalseRange(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	r := newRangeTrial(t)
-	var ranges []trie.Range
+	var some []trie.Range
 	for _, key := range []string{crowdedKeys()[0], crowdedKeys()[399], "absent"} {
 		for _, bits := range []int{0, 9, 13, 15, 256} {
-			ranges = append(ranges, rangeAround(key, bits))
+			some = append(some, rangeAround(key, bits))
 		}
 	}
-	for _, within := range ranges {
+	for _, within := range some {
 		for _, reply := range r.honest(within) {
 			if !r.give(t, within, reply) {
 				t.Fatalf("the true reply for %d bits is refused", within.Bits)
 			}
-			for _, other := range ranges {
+			for _, other := range some {
 				r.give(t, other, reply)
 			}
 			for kind := range byte(5) {
@@ -170,8 +230,46 @@ func TestAWriteThatChangesNothingIsRefused(t *testing.T) {
 	if r.give(t, within, trie.AppendEntry(r.honest(within)[1], []byte(key), []byte(r.states[trialHeight][key]))) {
 		t.Error("the reply is taken")
 	}
-	if _, err := r.peer.Range(within, new(format.Height(rangeHeights+1)), rangeHeights); !errors.Is(err, protocol.ErrHeightNotKept) {
+	if _, err := r.peer.ExportRange(ranges.Want{Range: within, Height: rangeHeights, Since: rangeHeights + 1}); !errors.Is(err, protocol.ErrHeightNotKept) {
 		t.Errorf("the writes from a height that is not kept give %v", err)
+	}
+}
+
+func TestWritesThatNoApplicationCouldMakeAreRefused(t *testing.T) {
+	r := newRangeTrial(t)
+	sound, none := trie.AppendEntry(nil, []byte("key"), []byte("value")), []byte{byte(trie.RangeWrites), proof.LeafDomain}
+	for name, writes := range map[string][]byte{
+		"an empty key":        trie.AppendEntry(nil, nil, []byte{1}),
+		"the store's own key": trie.AppendEntry(nil, []byte(proof.AnchorKey), nil),
+		"a long key":          trie.AppendEntry(nil, make([]byte, trie.MaxKeyBytes+1), []byte{1}),
+		"a long value":        trie.AppendEntry(nil, []byte{1}, make([]byte, trie.MaxValueBytes+1)),
+		"half a value":        sound[:len(sound)-1],
+		"no value":            sound[:4],
+	} {
+		if r.give(t, trie.Range{}, slices.Concat(none, writes)) {
+			t.Errorf("%s is taken", name)
+		}
+	}
+}
+
+// Each height rewrites one large record, so the log is far larger than the net writes between any two.
+func TestServingWritesReadsABoundedPartOfTheLog(t *testing.T) {
+	t.Parallel()
+	const valueBytes, last = 200_000, 40
+	s := open(t, reaching(vfs.NewMem(), last))
+	for height := range last {
+		commit(t, s, model{"hot": fmt.Sprint(height, strings.Repeat("x", valueBytes))})
+		must.Do(s.saver.save())
+	}
+	short := must.Get(s.ExportRange(ranges.Want{Range: rangeAround("hot", 16), Height: 3, Since: 1}))
+	if reply := must.Get(trie.ParseRange(rootAt(s, 3), rangeAround("hot", 16), short.Data)); reply.Kind != trie.RangeWrites || len(reply.Changes) != 1 {
+		t.Errorf("two heights have %d writes, in a reply of kind %d", len(reply.Changes), reply.Kind)
+	}
+	if short.Work < 2*(last-4)*valueBytes {
+		t.Errorf("the peer is charged for only %d bytes of the log", short.Work)
+	}
+	if wide := must.Get(s.ExportRange(ranges.Want{Height: last, Since: 1})); trie.RangeKind(wide.Data[0]) != trie.RangeWhole {
+		t.Errorf("it has gone on through the log for all keys, and gives a reply of kind %d", wide.Data[0])
 	}
 }
 

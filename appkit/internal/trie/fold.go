@@ -21,8 +21,8 @@ func (t *Tree) Generation() uint32 { return t.generation }
 // shardTop returns the subtree with t's keys in a shard, or zero.
 func (t *Tree) shardTop(index int) ref {
 	top := t.root
-	for bit := range shardBits {
-		top = t.forest.arena.halves(top, bit)[index>>(shardBits-1-bit)&1]
+	for bit := range ShardBits {
+		top = t.forest.arena.halves(top, bit)[index>>(ShardBits-1-bit)&1]
 	}
 	return top
 }

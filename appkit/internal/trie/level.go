@@ -12,7 +12,7 @@ import (
 const (
 	levelBits  = 6
 	Fanout     = 1 << levelBits
-	bucketBits = 2 * levelBits
+	BucketBits = 2 * levelBits
 )
 
 // A Region is all the paths that begin with some bits: the root, a group or a bucket, numbered in that order.
@@ -26,7 +26,7 @@ const (
 
 // Bucket returns the bucket of a path.
 func (p *Path) Bucket() Region {
-	return FirstBucket + Region(binary.BigEndian.Uint16(p[:])>>(16-bucketBits))
+	return FirstBucket + Region(binary.BigEndian.Uint16(p[:])>>(16-BucketBits))
 }
 
 // Child returns one of the regions that the root or a group consists of.
@@ -115,7 +115,7 @@ func (t *Tree) Recall(root Hash, past Past) (reader *Reader, release func(), err
 		r.release()
 		return nil, nil, err
 	}
-	return &Reader{root: top, child: r.child}, r.release, nil
+	return &Reader{root: top, child: r.child, shards: t.shards}, r.release, nil
 }
 
 // A recollection is as much of an earlier tree as has been read.

@@ -40,7 +40,7 @@ func parseRange(root Hash, within Range, b []byte) (reply RangeReply, err error)
 		case n.span() >= within.Bits:
 			reply.Hash, large = n.Children[0], large || n.isLarge() // No node is larger than the top.
 		default:
-			reply.Hash = n.Children[within.Prefix.side(n.span())]
+			reply.Hash = n.Children[(*Path)(&within.Prefix).side(n.span())]
 		}
 	}
 	if len(b) == 0 || b[0] != proof.LeafDomain {
@@ -51,7 +51,7 @@ func parseRange(root Hash, within Range, b []byte) (reply RangeReply, err error)
 		if len(b) != leafBytes || sha256.Sum256(b) != reply.Hash {
 			return reply, errors.New("the leaf is not on the way")
 		}
-		if has := within.Has((*Path)(b[1:])); reply.Kind == RangeEmpty && has || reply.Kind == RangeLarge && (!has || !large) {
+		if has := within.Has(Hash(b[1:])); reply.Kind == RangeEmpty && has || reply.Kind == RangeLarge && (!has || !large) {
 			return reply, errors.New("the range is not as the reply's kind says")
 		}
 		reply.Hash = Hash{}
@@ -62,7 +62,7 @@ func parseRange(root Hash, within Range, b []byte) (reply RangeReply, err error)
 		if len(reply.Changes) == 0 {
 			return reply, errMalformed
 		}
-		if hash, _ := hashEntries(reply.Changes); hash != reply.Hash {
+		if HashOf(reply.Changes) != reply.Hash {
 			return reply, errors.New("the entries are not those of the tree")
 		}
 	default:
@@ -74,11 +74,19 @@ func parseRange(root Hash, within Range, b []byte) (reply RangeReply, err error)
 func parseRangeEntries(within Range, b []byte) ([]Change, error) {
 	changes, err := Undo{b}.AppendEntries(nil)
 	for i := range changes {
-		if !within.Has(&changes[i].Path) || i > 0 && bytes.Compare(changes[i-1].Path[:], changes[i].Path[:]) >= 0 {
+		if !within.Has(changes[i].Path) || i > 0 && bytes.Compare(changes[i-1].Path[:], changes[i].Path[:]) >= 0 {
 			return nil, errors.New("an entry is out of order, or out of the range")
 		}
 	}
 	return changes, err
+}
+
+// HashOf returns what [Reader.RangeHash] does for a range with some sorted entries.
+func HashOf(entries []Change) (hash Hash) {
+	if len(entries) > 0 {
+		hash, _ = hashEntries(entries)
+	}
+	return hash
 }
 
 // hashEntries returns the hash and the extent of the subtree with some sorted entries, at least one.

@@ -5,16 +5,18 @@ package trie
 import (
 	"bytes"
 	"errors"
+	"slices"
 )
 
-// errNoRoom ends a comparison that has met more than a reply can hold.
-var errNoRoom = errors.New("too much has changed")
+// ErrNoRoom ends a comparison that has met more than a reply can hold. A [Past] may return it too.
+var ErrNoRoom = errors.New("too much has changed")
 
 // A collector gathers copies of one state's leaves, without their paths.
 type collector struct {
 	*Reader
 	leaves []Change
-	room   int // in bytes; negative from the start for no limit
+	data   []byte // in which the last of them lie
+	room   int    // in bytes; negative from the start for no limit
 }
 
 // all gathers the leaves under a node, which may be nil.
@@ -25,9 +27,13 @@ func (c *collector) all(n *Node) error {
 	if n.IsLeaf() {
 		size := len(n.Key) + len(n.Value)
 		if c.room >= 0 && c.room < size {
-			return errNoRoom
+			return ErrNoRoom
 		}
-		data := append(append(make([]byte, 0, size), n.Key...), n.Value...)
+		if cap(c.data)-len(c.data) < size {
+			c.data = make([]byte, 0, max(size, min(2*cap(c.data), 64<<10)))
+		}
+		c.data = append(append(c.data, n.Key...), n.Value...)
+		data := slices.Clip(c.data[len(c.data)-size:])
 		c.leaves, c.room = append(c.leaves, Change{Key: data[:len(n.Key)], Value: data[len(n.Key):]}), c.room-size
 		return nil
 	}
@@ -121,4 +127,31 @@ func Difference(old, entries []Change) (changes []Change) {
 		}
 	}
 	return changes
+}
+
+// Merged returns sorted changes with the effect of some older ones and then some newer. It also reports whether each of
+// the newer changes something, if the older are all the entries that there were.
+func Merged(older, newer []Change) (merged []Change, effective bool) {
+	merged, effective = make([]Change, 0, len(older)+len(newer)), true
+	for _, c := range newer {
+		for len(older) > 0 && bytes.Compare(older[0].Path[:], c.Path[:]) < 0 {
+			merged, older = append(merged, older[0]), older[1:]
+		}
+		var before []byte
+		if len(older) > 0 && older[0].Path == c.Path {
+			before, older = older[0].Value, older[1:]
+		}
+		merged, effective = append(merged, c), effective && !bytes.Equal(before, c.Value)
+	}
+	return append(merged, older...), effective
+}
+
+// Changed returns how many keys the [Tree.Apply] that has made t has really changed. The tree must not have been the head.
+func (t *Tree) Changed() (count int) {
+	for _, piece := range t.diff.undo {
+		for ; len(piece) > 0; count++ {
+			_, _, piece, _ = CutPair(piece) // It wrote them itself.
+		}
+	}
+	return count
 }

@@ -19,14 +19,14 @@ type Differ struct {
 // AppendPages appends how the pages of a shard differ from those of an older tree of the same forest, which is held. With nil it appends all.
 func (d *Differ) AppendPages(b []byte, older, t *Tree, index int) []byte {
 	var prefix Path
-	binary.BigEndian.PutUint16(prefix[:], uint16(index<<(16-shardBits)))
+	binary.BigEndian.PutUint16(prefix[:], uint16(index<<(16-ShardBits)))
 	tops := difference{is: t.shardTop(index)}
 	if older != nil {
 		tops.was = older.shardTop(index)
 	}
 	d.arena, d.out = &t.forest.arena, b
 	d.warm(tops)
-	d.visit(tops.was, tops.is, prefix, shardBits)
+	d.visit(tops.was, tops.is, prefix, ShardBits)
 	b, d.arena, d.out = d.out, nil, nil
 	return b
 }

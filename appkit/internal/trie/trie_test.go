@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"tidewater.example/megablock/internal/app/proof"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 // A model is a state as a plain map.
@@ -293,74 +294,51 @@ func FuzzProof(f *testing.F) {
 	})
 }
 
-func TestChunksRebuildTheTree(t *testing.T) {
+func TestRangesRebuildTheTree(t *testing.T) {
 	for _, changes := range [][]Change{nil, fill(5, 10, 1), fill(3000, 2000, 1), fill(30, MaxValueBytes, 1)} {
 		source, copied := NewForest(), NewForest()
 		source.Extend(changes)
 		tree := source.head
-		for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(tree.Chunks()) {
-			chunk, err := ParseChunk(tree.Hash(), tree.Chunk(index))
-			if err != nil || chunk.Index != index || chunk.Count != tree.Chunks() {
-				t.Fatalf("chunk %d of %d parses as %d of %d: %v", index, tree.Chunks(), chunk.Index, chunk.Count, err)
+		for missing := []Range{{}}; len(missing) > 0; missing = missing[1:] {
+			reply := must.Get(ParseRange(tree.Hash(), missing[0], must.Get(tree.Reader().Range(missing[0], nil))))
+			if halves := missing[0].Halves(); reply.Kind == RangeLarge {
+				missing = append(missing, halves[:]...)
 			}
-			copied.Extend(chunk.Changes)
+			copied.Extend(reply.Changes)
 		}
 		if copied.head.Hash() != tree.Hash() {
-			t.Errorf("the %d chunks of %d keys make another tree", tree.Chunks(), len(changes))
+			t.Errorf("the ranges of %d keys make another tree", len(changes))
 		}
 		source.Close()
 		copied.Close()
 	}
 }
 
-func TestForgedChunksAreRefused(t *testing.T) {
+func TestForgedRangesAreRefused(t *testing.T) {
 	f := NewForest()
 	defer f.Close()
 	f.Extend(fill(300, 10_000, 1))
-	tree, honest := f.head, f.head.Chunk(0)
-	parsed, _ := ParseChunk(tree.Hash(), honest)
-	entry := len(AppendEntry(nil, parsed.Changes[0].Key, parsed.Changes[0].Value))
-	way := 4
-	for honest[way] == proof.InnerDomain {
-		way += innerBytes
-	}
-	// Half of a chunk, with a true way to that half.
-	subtree, _ := ParseChunk(tree.Hash(), honest)
-	bit := subtree.Changes[0].Path.fork(&subtree.Changes[len(subtree.Changes)-1].Path)
-	left, right := split(subtree.Changes, bit)
+	tree, within := f.head, Range{Bits: 2}
+	honest := must.Get(tree.Reader().Range(within, nil))
+	entries := must.Get(ParseRange(tree.Hash(), within, honest)).Changes
+	entry, way := len(AppendEntries(nil, entries[:1])), 1+within.Bits*innerBytes
+	// Half of the range, with a true way to that half.
+	bit := entries[0].Path.fork(&entries[len(entries)-1].Path)
+	left, right := split(entries, bit)
 	top := Node{Fork: Fork{Bit: uint8(bit)}, Children: [2]Hash{hashSmall(left), hashSmall(right)}}
-	half := append(top.Append(slices.Clone(honest[:way])), proof.LeafDomain)
-	for _, c := range right {
-		half = AppendEntry(half, c.Key, c.Value)
-	}
 	for name, forged := range map[string][]byte{
-		"another index":    slices.Concat([]byte{0, 0, 0, 1}, honest[4:]),
-		"an index beyond":  slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(tree.Chunks())), tree.Chunk(tree.Chunks() - 1)[4:]),
-		"no way":           slices.Concat(honest[:4], honest[way:]),
-		"no entries":       honest[:way+1],
-		"a missing entry":  slices.Concat(honest[:way+1], honest[way+1+entry:]),
-		"a repeated entry": slices.Concat(honest[:way+1+entry], honest[way+1:]),
-		"a changed value":  slices.Concat(honest[:len(honest)-1], []byte{2}),
-		"a half":           half,
+		"another's entries": must.Get(tree.Reader().Range(Range{Prefix: Hash{0x40}, Bits: 2}, nil)),
+		"no way":            slices.Concat(honest[:1], honest[way:]),
+		"no entries":        honest[:way+1],
+		"a missing entry":   slices.Concat(honest[:way+1], honest[way+1+entry:]),
+		"a repeated entry":  slices.Concat(honest[:way+1+entry], honest[way+1:]),
+		"a changed value":   slices.Concat(honest[:len(honest)-1], []byte{2}),
+		"a half":            AppendEntries(append(top.Append(slices.Clone(honest[:way])), proof.LeafDomain), left),
 	} {
-		if _, err := ParseChunk(tree.Hash(), forged); err == nil {
-			t.Errorf("a chunk with %s is accepted", name)
+		if _, err := ParseRange(tree.Hash(), within, forged); err == nil {
+			t.Errorf("a range with %s is accepted", name)
 		}
 	}
-}
-
-func FuzzParseChunk(f *testing.F) {
-	forest := NewForest()
-	defer forest.Close()
-	forest.Extend(fill(8, 3, 'a'))
-	want := contents(forest.head)
-	f.Add(forest.head.Chunk(0))
-	f.Fuzz(func(t *testing.T, b []byte) {
-		chunk, err := ParseChunk(want.root(), b)
-		if err == nil && (chunk.Index != 0 || chunk.Count != 1 || !maps.Equal(model{}.with(chunk.Changes), want)) {
-			t.Fatalf("accepted %+v", chunk)
-		}
-	})
 }
 
 func FuzzParseNode(f *testing.F) {

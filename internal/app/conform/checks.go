@@ -10,6 +10,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/proof"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/app/ranges"
 	"tidewater.example/megablock/internal/base/wait"
 )
 
@@ -25,8 +26,7 @@ var checks = []check{
 	{"undo", checkUndo},
 	{"rewind", checkRewind},
 	{"proofs", checkProofs},
-	{"snapshots", checkSnapshots},
-	{"leaps", checkLeaps},
+	{"snapshots", checkWayBack},
 	{"flat", checkFlat},
 	{"rules", checkRules},
 }
@@ -326,9 +326,17 @@ func checkProofs(t *trial) {
 	}
 }
 
-func checkSnapshots(t *trial) {
-	a := t.start("a")
-	t.skipUnless(a.began.Snapshots, "it has no snapshots")
+// checkWayBack checks the calls by which a node would bring the application back.
+func checkWayBack(t *trial) {
+	if a := t.start("a"); a.began.Ranges {
+		checkRanges(t, a)
+	} else {
+		t.skipUnless(a.began.Snapshots, "it has no snapshots")
+		checkSnapshots(t, a)
+	}
+}
+
+func checkSnapshots(t *trial, a *instance) {
 	var (
 		height format.Height
 		err    = protocol.ErrHeightNotKept
@@ -362,27 +370,38 @@ func checkSnapshots(t *trial) {
 	t.same(b.advance(height + 1)[height+1], a.advance(height + 1)[height+1], "after an import")
 }
 
-func checkLeaps(t *trial) {
-	a, b := t.start("a"), t.start("b")
-	t.skipUnless(a.began.Leaps, "it does not leap")
-	a.advance(fewHeights)
-	b.advance(1)
-	before := b.info()
-	for _, hostile := range garbage {
-		_, err := b.app.Apply(t.ctx, before.Version, hostile)
-		t.require(err == nil || errors.Is(err, protocol.ErrBadChunk), "Apply of garbage is a fault: %v", err)
+// checkRanges brings one copy back by the writes since its own height, and one by whole ranges of an earlier height and then their writes.
+func checkRanges(t *trial, a *instance) {
+	want := a.advance(fewHeights + 1)
+	fetch := func(b *instance, floor, height format.Height) {
+		held, err := b.app.HeldRanges(t.ctx)
+		t.succeeds(err, "HeldRanges")
+		for plan := ranges.Begin(held.Ranges, floor, height, held.Reach); !plan.Done(); {
+			w, _ := plan.Next(height)
+			reply, err := a.app.ExportRange(t.ctx, w)
+			t.succeeds(err, "ExportRange")
+			for _, hostile := range garbage {
+				_, err = b.app.ImportRange(t.ctx, w, want[w.Height].Root, hostile)
+				t.failsWith(err, protocol.ErrBadChunk, "ImportRange of garbage")
+			}
+			tooLarge, err := b.app.ImportRange(t.ctx, w, want[w.Height].Root, reply.Data)
+			if t.succeeds(err, "ImportRange"); tooLarge {
+				plan.TooLarge(w)
+			} else {
+				plan.Served(w)
+			}
+		}
 	}
-	version := before.Version
-	for page := range protocol.WritesPages {
-		writes, err := a.app.Writes(t.ctx, 1, fewHeights, page)
-		t.succeeds(err, "Writes")
-		version, err = b.app.Apply(t.ctx, version, writes)
-		t.succeeds(err, "Apply")
+	for _, way := range []string{"writes", "ranges"} {
+		b := t.start(way)
+		b.advance(1)
+		before := b.info()
+		if way == "ranges" {
+			fetch(b, 1, fewHeights-1)
+		}
+		fetch(b, 0, fewHeights)
+		t.require(b.info().Root == before.Root, "ImportRange has changed what Info reports")
+		t.succeeds(b.app.CommitRanges(t.ctx, fewHeights, want[fewHeights].Root), "CommitRanges")
+		t.same(b.advance(fewHeights + 1)[fewHeights+1], want[fewHeights+1], "after a return by "+way)
 	}
-	t.require(b.info().Root == before.Root, "Apply has changed what Info reports")
-	root, err := b.app.Seal(t.ctx, version)
-	t.succeeds(err, "Seal")
-	t.require(root == a.info().Root, "the writes lead to the root %s, not %s", root, a.info().Root)
-	b.commit(version, fewHeights)
-	t.same(b.advance(fewHeights + 1)[fewHeights+1], a.advance(fewHeights + 1)[fewHeights+1], "after a leap")
 }

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/conform"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/app/ranges"
 	"tidewater.example/megablock/internal/base/slowtest"
 )
 
@@ -101,12 +102,12 @@ func (f flawed) Query(ctx context.Context, q protocol.QueryRequest) (protocol.Qu
 	return response, err
 }
 
-func (f flawed) Import(ctx context.Context, height format.Height, root format.Hash, chunk []byte) (protocol.ImportProgress, error) {
-	progress, err := f.Application.Import(ctx, height, root, chunk)
+func (f flawed) ImportRange(ctx context.Context, want ranges.Want, root format.Hash, data []byte) (bool, error) {
+	tooLarge, err := f.Application.ImportRange(ctx, want, root, data)
 	if errors.Is(err, protocol.ErrBadChunk) && f.flaw == "takes any chunk" {
-		return protocol.ImportProgress{Missing: []int{0}}, nil
+		return false, nil
 	}
-	return progress, err
+	return tooLarge, err
 }
 
 // findings checks a counter that is written on the kit, but for a flaw.

@@ -5,6 +5,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/app/ranges"
 )
 
 // A shifted application has its heights counted from a base, up to which its program lacks the rules.
@@ -57,6 +58,30 @@ func (s shifted) Import(ctx context.Context, height format.Height, root format.H
 	return s.Application.Import(ctx, s.base+height, root, chunk)
 }
 
-func (s shifted) Writes(ctx context.Context, from, to format.Height, page int) ([]byte, error) {
-	return s.Application.Writes(ctx, s.base+from, s.base+to, page)
+func (s shifted) raise(want ranges.Want) ranges.Want {
+	if want.Height += s.base; want.Since != 0 {
+		want.Since += s.base
+	}
+	return want
+}
+
+func (s shifted) ExportRange(ctx context.Context, want ranges.Want) (protocol.RangeData, error) {
+	return s.Application.ExportRange(ctx, s.raise(want))
+}
+
+func (s shifted) HeldRanges(ctx context.Context) (protocol.Held, error) {
+	held, err := s.Application.HeldRanges(ctx)
+	held.Height = s.lower(held.Height)
+	for i := range held.Ranges {
+		held.Ranges[i].Value = s.lower(held.Ranges[i].Value)
+	}
+	return held, err
+}
+
+func (s shifted) ImportRange(ctx context.Context, want ranges.Want, root format.Hash, data []byte) (bool, error) {
+	return s.Application.ImportRange(ctx, s.raise(want), root, data)
+}
+
+func (s shifted) CommitRanges(ctx context.Context, height format.Height, root format.Hash) error {
+	return s.Application.CommitRanges(ctx, s.base+height, root)
 }

@@ -51,8 +51,10 @@ func Serve(ctx context.Context, listener *Listener, app Application) error {
 			method("Query", s.query),
 			method("Export", s.export),
 			method("Import", s.importChunk),
-			method("Writes", s.writes),
-			method("Apply", s.apply),
+			method("ExportRange", s.exportRange),
+			method("HeldRanges", s.heldRanges),
+			method("ImportRange", s.importRange),
+			method("CommitRanges", s.commitRanges),
 		},
 	}
 	for _, m := range service.Methods {
@@ -96,7 +98,7 @@ func (s server) info(ctx context.Context, _ *pb.InfoRequest) (*pb.InfoResponse, 
 	}
 	return &pb.InfoResponse{
 		Name: info.Name, Release: info.Release, Context: info.Context, Flat: info.Flat,
-		Bundles: info.Bundles, Proofs: info.Proofs, Snapshots: info.Snapshots, ManyKeys: info.ManyKeys, Leaps: info.Leaps,
+		Bundles: info.Bundles, Proofs: info.Proofs, Snapshots: info.Snapshots, ManyKeys: info.ManyKeys, Ranges: info.Ranges,
 		Version: uint64(info.Version), Height: uint64(info.Height), Root: info.Root[:],
 		DurableHeight: uint64(info.Durable), OldestHeight: uint64(info.Oldest),
 		RulesFrom: uint64(info.RulesFrom), UncheckedChunks: info.UncheckedChunks, NeedsSnapshot: info.NeedsSnapshot,
@@ -154,14 +156,4 @@ func (s server) importChunk(ctx context.Context, r *pb.ImportRequest) (*pb.Impor
 		response.Missing = append(response.Missing, uint32(index))
 	}
 	return response, err
-}
-
-func (s server) writes(ctx context.Context, r *pb.WritesRequest) (*pb.WritesResponse, error) {
-	writes, err := s.app.Writes(ctx, format.Height(r.FromHeight), format.Height(r.ToHeight), int(r.Page))
-	return &pb.WritesResponse{Writes: writes}, err
-}
-
-func (s server) apply(ctx context.Context, r *pb.ApplyRequest) (*pb.ApplyResponse, error) {
-	version, err := s.app.Apply(ctx, Version(r.Parent), r.Writes)
-	return &pb.ApplyResponse{Version: uint64(version)}, err
 }

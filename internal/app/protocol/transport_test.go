@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/ranges"
 	"tidewater.example/megablock/internal/base/must"
 	pb "tidewater.example/megablock/proto/megablock/application/v1"
 )
@@ -71,12 +72,27 @@ func (e echo) Import(_ context.Context, height format.Height, root format.Hash, 
 	return ImportProgress{Missing: []int{int(height), int(root[0]), len(chunk)}}, e.err
 }
 
-func (e echo) Writes(_ context.Context, from, to format.Height, page int) ([]byte, error) {
-	return bytes.Repeat([]byte{byte(from), byte(to), byte(page), 0}, MaxChunkBytes/4), e.err
+func (e echo) ExportRange(_ context.Context, w ranges.Want) (RangeData, error) {
+	return RangeData{bytes.Repeat([]byte{byte(w.Since), byte(w.Height), byte(w.Bits), w.Prefix[0]}, MaxChunkBytes/4), w.Bits}, e.err
 }
 
-func (e echo) Apply(_ context.Context, parent Version, writes []byte) (Version, error) {
-	return parent + Version(len(writes)), e.err
+func (e echo) HeldRanges(context.Context) (Held, error) {
+	held := Held{Height: 3, Root: format.Hash{4}, Ranges: ranges.Uniform[format.Height](3), Reach: 5}
+	held.Ranges.Set(someWant.Range, 6)
+	return held, e.err
+}
+
+var someWant = ranges.Want{Range: ranges.Range{Prefix: [32]byte{0x50}, Bits: 5}, Height: 7, Since: 3}
+
+func (e echo) ImportRange(_ context.Context, w ranges.Want, root format.Hash, data []byte) (bool, error) {
+	return w == someWant && root == format.Hash{4} && len(data) == MaxChunkBytes, e.err
+}
+
+func (e echo) CommitRanges(_ context.Context, height format.Height, root format.Hash) error {
+	if height != 7 || root != (format.Hash{4}) {
+		return ErrUnknownVersion
+	}
+	return e.err
 }
 
 // newSocket avoids t.TempDir, whose names can be too long for a socket.
@@ -123,8 +139,10 @@ func TestCallsCrossUnchanged(t *testing.T) {
 			must.Get(app.Commit(ctx, 5, 7)),
 			must.Get(app.Query(ctx, QueryRequest{1, -2, []byte("key"), []byte("call"), true, nil, 2})),
 			must.Get(app.Export(ctx, 7, 3, 2)),
-			must.Get(app.Writes(ctx, 3, 7, 5)),
-			must.Get(app.Apply(ctx, 5, make([]byte, MaxChunkBytes))),
+			must.Get(app.ExportRange(ctx, someWant)),
+			must.Get(app.HeldRanges(ctx)),
+			must.Get(app.ImportRange(ctx, someWant, format.Hash{4}, make([]byte, MaxChunkBytes))),
+			app.CommitRanges(ctx, 7, format.Hash{4}),
 			must.Get(app.Import(ctx, 7, format.Hash{4}, nil)),
 			must.Get(app.Import(ctx, 7, format.Hash{4}, []byte{})),
 			must.Get(app.Import(ctx, 7, format.Hash{4}, make([]byte, MaxChunkBytes))),

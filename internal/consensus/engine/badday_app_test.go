@@ -3,12 +3,13 @@ package engine
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"slices"
 	"sync"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/app/ranges"
+	"tidewater.example/megablock/internal/base/fair"
 )
 
 // writeBytes is what a transaction adds to the net writes of a leap.
@@ -18,11 +19,14 @@ const writeBytes = 40
 type costedApp struct {
 	protocol.Application // nil: the rest is never called
 	machine              *machine
+	importing            fair.Turns[int] // The kit applies the writes of one range at a time.
 
 	mu        sync.Mutex
 	versions  []costedState
 	committed map[format.Height]costedState
 	info      protocol.Info
+	fetched   costedState
+	held      ranges.Map[format.Height]
 }
 
 type costedState struct {
@@ -33,8 +37,8 @@ type costedState struct {
 func newCostedApp(m *machine) *costedApp {
 	first := costedState{root: format.Hash{1}}
 	return &costedApp{
-		machine: m, versions: []costedState{{}, first}, committed: map[format.Height]costedState{0: first},
-		info: protocol.Info{Name: "a", Bundles: true, Snapshots: true, Leaps: true, Version: 1, Root: first.root},
+		machine: m, held: ranges.Uniform[format.Height](0), versions: []costedState{{}, first}, committed: map[format.Height]costedState{0: first},
+		info: protocol.Info{Name: "a", Bundles: true, Ranges: true, Version: 1, Root: first.root},
 	}
 }
 
@@ -75,35 +79,54 @@ func (a *costedApp) Seal(_ context.Context, version protocol.Version) (format.Ha
 func (a *costedApp) Commit(_ context.Context, version protocol.Version, height format.Height) (format.Height, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.committed[height] = a.versions[version]
+	a.committed[height], a.held = a.versions[version], ranges.Uniform(height)
 	a.info.Version, a.info.Root, a.info.Height, a.info.Durable = version, a.versions[version].root, height, height
 	return height, nil
 }
 
-// Writes gives the later state on every page, padded to the size of its share of the writes.
-func (a *costedApp) Writes(_ context.Context, from, to format.Height, _ int) ([]byte, error) {
+// ExportRange gives the later state in every range, padded to the size of its share of the writes.
+func (a *costedApp) ExportRange(_ context.Context, w ranges.Want) (protocol.RangeData, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	first, hasFirst := a.committed[from]
-	last, hasLast := a.committed[to]
+	first, hasFirst := a.committed[w.Since]
+	last, hasLast := a.committed[w.Height]
 	if !hasFirst || !hasLast {
-		return nil, protocol.ErrHeightNotKept
+		return protocol.RangeData{}, protocol.ErrHeightNotKept
 	}
-	page := binary.BigEndian.AppendUint32(last.root[:], uint32(last.txs))
-	return append(page, make([]byte, (last.txs-first.txs)*writeBytes/protocol.WritesPages)...), nil
+	data := binary.BigEndian.AppendUint32(last.root[:], uint32(last.txs))
+	return protocol.RangeData{Data: append(data, make([]byte, (last.txs-first.txs)*writeBytes>>w.Bits)...)}, nil
 }
 
-func (a *costedApp) Apply(ctx context.Context, _ protocol.Version, writes []byte) (protocol.Version, error) {
-	var state costedState
-	if len(writes) < len(state.root)+4 {
-		return 0, protocol.ErrBadChunk
-	}
-	a.machine.spend(ctx, perTx(costWrites, len(writes)/writeBytes), 3)
-	state.txs = int(binary.BigEndian.Uint32(writes[copy(state.root[:], writes):]))
-	return a.add(state), ctx.Err()
+func (a *costedApp) HeldRanges(context.Context) (protocol.Held, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return protocol.Held{Height: a.info.Height, Root: a.info.Root, Ranges: slices.Clone(a.held)}, nil
 }
 
-// Import fails, so that a leap is tried again.
-func (*costedApp) Import(context.Context, format.Height, format.Hash, []byte) (protocol.ImportProgress, error) {
-	return protocol.ImportProgress{}, errors.ErrUnsupported
+func (a *costedApp) ImportRange(ctx context.Context, w ranges.Want, root format.Hash, data []byte) (bool, error) {
+	if len(data) < len(root)+4 || format.Hash(data) != root {
+		return false, protocol.ErrBadChunk
+	}
+	done, err := a.importing.Take(ctx, 0, 1)
+	if err != nil {
+		return false, err
+	}
+	defer done()
+	a.machine.spend(ctx, perTx(costWrites, len(data)/writeBytes), 3)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.fetched = costedState{root, int(binary.BigEndian.Uint32(data[len(root):]))}
+	a.held.Set(w.Range, w.Height)
+	return false, ctx.Err()
+}
+
+func (a *costedApp) CommitRanges(ctx context.Context, height format.Height, root format.Hash) error {
+	a.mu.Lock()
+	fetched := a.fetched
+	a.mu.Unlock()
+	if fetched.root != root {
+		return protocol.ErrUnknownVersion
+	}
+	_, err := a.Commit(ctx, a.add(fetched), height)
+	return err
 }

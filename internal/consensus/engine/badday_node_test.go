@@ -17,6 +17,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/app/ranges"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
@@ -147,8 +148,8 @@ func (h dayHistory) Last() (format.Height, int64) {
 	last, at := h.History.Last()
 	if x := h.node.executor; x != nil && last > x.Height()+1 {
 		app := h.node.day.nodes[h.node.day.observer].app
-		writes, _ := app.Writes(context.Background(), x.Height(), last-2, 0)
-		h.node.spend(context.Background(), perTx(costRestore, len(writes)*protocol.WritesPages/writeBytes), 1)
+		writes, _ := app.ExportRange(context.Background(), ranges.Want{Since: x.Height(), Height: last - 2})
+		h.node.spend(context.Background(), perTx(costRestore, len(writes.Data)/writeBytes), 1)
 	}
 	return last, at
 }

@@ -29,7 +29,7 @@ var fillers = appkit.NewTable[uint64, filler]("filler")
 
 // host opens the first application. Its state never changes, and is either the
 // one that the chain certifies or an empty one.
-func (n *network) host(dir string, certified bool) *appkit.Host {
+func (n *network) host(dir string, certified bool) closable {
 	app := appkit.App{Name: "app0", Run: func(*appkit.Leg) error { return nil }, Genesis: func(g *appkit.Genesis) error {
 		for i := 0; certified && i < stateKeys; i++ {
 			fillers.Set(g, uint64(i), filler{make([]byte, 1000)})
@@ -38,7 +38,7 @@ func (n *network) host(dir string, certified bool) *appkit.Host {
 	}}
 	host := must.Get(appkit.Open(app, appkit.Options{Genesis: n.genesis, Accounts: []format.Address{}, Dir: dir}))
 	n.t.Cleanup(func() { _ = host.Close() })
-	return host
+	return n.wayBack(host, 2)
 }
 
 // startWithApplication returns a network in which validator 0 has restored its own
@@ -358,7 +358,7 @@ func TestAnApplicationThatGetsNoSnapshotReplaysWhatItsNodeHasPruned(t *testing.T
 			}
 			for _, peer := range n.nodes[1:validators] {
 				peer.face.behave(func(_ context.Context, q request, honest func(request) page) page {
-					if q.kind == kindChunk {
+					if q.kind.isExport() {
 						return page{verdict: gone}
 					}
 					return honest(q)

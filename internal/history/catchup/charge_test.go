@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/app/ranges"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 )
@@ -34,6 +35,7 @@ func TestNoRequestForHistoryIsFree(t *testing.T) {
 		}{
 			"next to nothing":   {request{kind: kindHave, height: 1}, time.Hour, requestCost},
 			"tiny batches":      {request{kind: kindBatches, height: 1}, time.Hour, requestCost + batches*(batchCost+len(format.Hash{}))},
+			"a range":           {request{kind: kindRange, height: 1}, time.Hour, exportCost + 3<<20},
 			"a chunk":           {request{kind: kindChunk, height: 1}, time.Hour, exportCost + 1<<20},
 			"a chunk, given up": {request{kind: kindChunk, height: 1}, exportCost*time.Second/perSecond + time.Second/2, exportCost + 1<<20},
 		} {
@@ -49,4 +51,8 @@ func TestNoRequestForHistoryIsFree(t *testing.T) {
 			}
 		}
 	})
+}
+
+func (slowExporter) ExportRange(context.Context, ranges.Want) (protocol.RangeData, error) {
+	return protocol.RangeData{Data: make([]byte, 1<<20), Work: 2 << 20}, nil
 }

@@ -43,12 +43,17 @@ type importer struct {
 	height    format.Height
 	unchecked bool
 	deadline  time.Time     // after which no chunk is sought; zero if there is none
-	grace     time.Duration // of the request for the first chunk
+	grace     time.Duration // of the request for the first chunk, or before the next detour
 	// resumeOnly has the height count as gone unless the application has kept some of its chunks.
 	resumeOnly bool
+	// writesOnly has it give up sooner than fetch a range whole.
+	writesOnly bool
 
-	root format.Hash // from the height's certificate
+	root  format.Hash // from the height's certificate
+	fetch             // of an application that has ranges
 }
+
+func (i *importer) name() string { return i.source.book.Network().Applications[i.part].Name }
 
 // run fails with [errGone] if peers do not serve the snapshot. Its certificate and first chunk are
 // sought while offer lasts. Until they have come the import changes nothing, and holds up nothing else.
@@ -64,7 +69,7 @@ func (i importer) run(ctx, offer context.Context) error {
 	}
 	i.root = sub.Root
 	s.taken[i.part].Store(0)
-	name := s.book.Network().Applications[i.part].Name
+	name := i.name()
 	defer s.progress.end(i.part)
 	if i.deadline.IsZero() { // No replay will take its place, so the operator must see what is awaited.
 		s.progress.seek(i.part, name)

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/app/ranges"
 	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
@@ -83,23 +84,33 @@ func startAmongSlowPeers(t *testing.T, sound bool, scale, slow int, manners ...m
 	return n, hosts[0]
 }
 
-// expectAtTip restores validator 0's copy, and returns how many chunks of a snapshot that has asked for.
-func (n *network) expectAtTip(app protocol.Application) (chunks int64) {
+// expectAtTip restores validator 0's copy, and returns how many ranges it has taken whole.
+func (n *network) expectAtTip(app protocol.Application) (whole int64) {
 	n.t.Helper()
-	restored, err := n.nodes[0].RestoreApplication(n.ctx, 0, app, leftAt)
+	counted := &counting{Application: app}
+	restored, err := n.nodes[0].RestoreApplication(n.ctx, 0, counted, leftAt)
 	if info := must.Get(app.Info(n.ctx)); !restored || err != nil || info.Root != n.heights[info.Height-1].Manifest.Apps[0].Root || info.Height < n.nodes[0].history.Base() {
 		n.t.Fatalf("restored: %v, %v; the application is at %+v", restored, err, info)
 	}
-	for _, peer := range n.nodes[1:validators] {
-		chunks += peer.face.asked[kindChunk].Load()
-	}
-	return chunks
+	return counted.whole.Load()
 }
 
-// forgeWrites makes a peer add a write of its own to one page.
+type counting struct {
+	protocol.Application
+	whole atomic.Int64
+}
+
+func (c *counting) ImportRange(ctx context.Context, w ranges.Want, root format.Hash, data []byte) (bool, error) {
+	if w.Since == 0 {
+		c.whole.Add(1)
+	}
+	return c.Application.ImportRange(ctx, w, root, data)
+}
+
+// forgeWrites makes a peer add a write of its own to those of one range.
 func forgeWrites(_ context.Context, q request, honest func(request) page) page {
 	reply := honest(q)
-	if q.kind == kindWrites && q.cursor == 3 && reply.verdict == served {
+	if q.kind == kindRange && q.since > 0 && q.within.Prefix[0]>>5 == 3 && reply.verdict == served {
 		reply.payload = codec.AppendBytes(codec.AppendBytes(reply.payload, []byte("mine")), []byte{1})
 	}
 	return reply
@@ -120,11 +131,11 @@ func TestAnApplicationLeapsPastABadPeer(t *testing.T) {
 	againstEachMisbehaviour(t, test)
 }
 
-func TestALeapTakesNoSnapshotAndKeepsTheCopysPast(t *testing.T) {
+func TestALeapTakesNoRangeWholeAndKeepsTheCopysPast(t *testing.T) {
 	t.Parallel()
 	n, app := startLeaping(t, true, forgeWrites)
-	if chunks := n.expectAtTip(app); chunks > 0 || must.Get(app.Info(n.ctx)).Oldest > leftAt {
-		t.Errorf("it has asked for %d chunks, and is at %+v", chunks, must.Get(app.Info(n.ctx)))
+	if whole := n.expectAtTip(app); whole > 0 || must.Get(app.Info(n.ctx)).Oldest > leftAt {
+		t.Errorf("it has taken %d ranges whole, and is at %+v", whole, must.Get(app.Info(n.ctx)))
 	}
 }
 
@@ -136,7 +147,7 @@ func TestSlowPeersDeclineToMergeUntilALeapInsists(t *testing.T) {
 		count := func(_ context.Context, q request, honest func(request) page) page {
 			reply := honest(q)
 			if q.polite && reply.verdict == served {
-				t.Errorf("a slow peer has merged page %d unbidden", q.cursor)
+				t.Errorf("a slow peer has served %x unbidden", q.within.Prefix[0])
 			} else if q.polite {
 				declined.Add(1)
 			}
@@ -144,51 +155,41 @@ func TestSlowPeersDeclineToMergeUntilALeapInsists(t *testing.T) {
 		}
 		n, app := startAmongSlowPeers(t, true, 0, slow, slices.Repeat([]manner{count}, slow)...)
 		n.jump(n.nodes[0])
-		if chunks := n.expectAtTip(app); chunks > 0 || declined.Load() == 0 {
-			t.Errorf("%d slow peers have declined %d pages, and it has asked for %d chunks", slow, declined.Load(), chunks)
+		if whole := n.expectAtTip(app); whole > 0 || declined.Load() == 0 {
+			t.Errorf("%d slow peers have declined %d ranges, and it has taken %d ranges whole", slow, declined.Load(), whole)
 		}
 	}
 }
 
-// So much has changed during the import of a large state that no page of it all fits a message. Another import would end likewise.
-func TestALeapThatIsTooLargeIsMadeInParts(t *testing.T) {
-	slowtest.SkipIfShort(t)
+func TestRangesComeWholeOnceThePeersLogsHavePassedTheCopy(t *testing.T) {
 	t.Parallel()
-	const most = window
-	bounded := func(_ context.Context, q request, honest func(request) page) page {
-		if q.kind == kindWrites && q.height > q.from+most {
+	short := func(_ context.Context, q request, honest func(request) page) page {
+		if q.kind == kindRange && q.since > 0 && q.height > q.since+window {
 			return page{verdict: gone}
 		}
 		return honest(q)
 	}
-	n, app := startLeftBehind(t, true, trailBytes, bounded, bounded, bounded)
-	o := n.nodes[0]
-	n.follow(o)
-	for info := must.Get(app.Info(n.ctx)); info.Height < n.chain.Height(); {
-		height, err := importer{source: o.Source, app: app, height: n.chain.Height()}.leap(n.ctx, info, nil)
-		if height <= info.Height || err != nil {
-			t.Fatalf("it stays at height %d: %v", info.Height, err)
-		}
-		if info = must.Get(app.Info(n.ctx)); info.Height != height || info.Root != n.heights[height-1].Manifest.Apps[0].Root {
-			t.Fatalf("it has leapt to height %d, and is at %+v", height, info)
-		}
+	n, app := startLeaping(t, true, short, short, short)
+	if whole := n.expectAtTip(app); whole != 8 {
+		t.Errorf("it has taken %d ranges whole", whole)
 	}
 }
 
-func TestASnapshotFollowsALeapThatEveryPeerForges(t *testing.T) {
+func TestARangeComesWholeIfEveryPeerForgesItsWrites(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n, app := startLeaping(t, true, forgeWrites, forgeWrites, forgeWrites)
-	if chunks := n.expectAtTip(app); chunks == 0 || !n.nodes[0].charges.has(n.genesis.Validators[1].Name, blame.Forgery) {
-		t.Errorf("it has asked for %d chunks, or has not blamed the first forger", chunks)
+	if whole := n.expectAtTip(app); whole == 0 || !n.nodes[0].charges.has(n.genesis.Validators[1].Name, blame.Forgery) {
+		t.Errorf("it has taken %d ranges whole, or has not blamed the first forger", whole)
 	}
 }
 
-func TestACopyWithAWrongStateBlamesNoPeerAndTakesASnapshot(t *testing.T) {
+func TestACopyWithAWrongStateBlamesNoPeerAndTakesItsRangesWhole(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n, app := startLeaping(t, false)
-	if n.expectAtTip(app) == 0 || n.nodes[0].charges.has(n.genesis.Validators[1].Name, blame.Forgery) {
-		t.Error("it has taken no snapshot, or has blamed an honest peer")
+	if n.expectAtTip(app) == 0 || must.Get(app.Info(n.ctx)).Oldest <= leftAt || n.nodes[0].charges.has(n.genesis.Validators[1].Name, blame.Forgery) {
+		t.Error("it has taken no range whole, has kept its wrong past, or has blamed an honest peer")
 	}
 }
 
@@ -288,7 +289,7 @@ func TestANodeSkipsAShortReplayOnlyIfItsApplicationsLeap(t *testing.T) {
 			return page{payload: inventory{volume: 2 * replayBytesPerSec}.encode()}
 		})
 	}
-	for app, want := range map[protocol.Application]bool{n.host("", false): true, stumbler{}: false} {
+	for app, want := range map[protocol.Application]bool{n.host("", false).(*chunked).Host: true, stumbler{}: false} {
 		o := n.restart(0, vfs.NewMem(), Config{Snapshots: true, Applications: []protocol.Application{app}})
 		if got := o.wantSnapshot(n.ctx, 1, false); got != want {
 			t.Errorf("beside %T it wants a snapshot: %t", app, got)

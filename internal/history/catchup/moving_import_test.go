@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/app/ranges"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
@@ -31,10 +32,13 @@ type stranding struct {
 	export  func(ctx context.Context, from mesh.Peer, q request) verdict // how the peers answer
 	chunks  int                                                          // of a snapshot, if more than one
 	lacking bool                                                         // nobody has the results of the heights after the first 20
+	ranged  bool                                                         // it has ranges, and no snapshots
 	resumes bool                                                         // an import at firstChoice was interrupted
 
 	heights  []format.Height // at which it has begun an import
 	restored bool
+	mu       sync.Mutex
+	held     ranges.Map[format.Height]
 	detail   string // of its status at the end
 }
 
@@ -42,7 +46,11 @@ func (*stranding) Serve(mesh.Topic, func(context.Context, mesh.Peer, []byte) ([]
 
 func (s *stranding) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, message []byte) ([]byte, error) {
 	q, reply := must.Get(parseRequest(message)), page{oldest: 1, verdict: notYet}
-	if wait.Sleep(ctx, 50*time.Millisecond) && q.kind == kindChunk {
+	if wait.Sleep(ctx, 50*time.Millisecond) && q.kind.isExport() {
+		if s.mu.Lock(); s.ranged && !slices.Contains(s.heights, q.height) {
+			s.heights = append(s.heights, q.height)
+		}
+		s.mu.Unlock()
 		if reply.verdict = s.export(ctx, to, q); reply.verdict == served {
 			reply.payload = []byte{byte(q.cursor)}
 		}
@@ -50,7 +58,11 @@ func (s *stranding) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, messag
 	return reply.encode(), ctx.Err()
 }
 
-func (*stranding) Info(ctx context.Context) (protocol.Info, error) { return strandedCopy{}.Info(ctx) }
+func (s *stranding) Info(ctx context.Context) (protocol.Info, error) {
+	info, err := strandedCopy{}.Info(ctx)
+	info.Ranges = s.ranged
+	return info, err
+}
 
 func (s *stranding) Import(_ context.Context, height format.Height, _ format.Hash, chunk []byte) (protocol.ImportProgress, error) {
 	next := 0

@@ -18,7 +18,7 @@ type withoutImports struct{ protocol.Application }
 
 func (w withoutImports) Info(ctx context.Context) (protocol.Info, error) {
 	info, err := w.Application.Info(ctx)
-	info.Snapshots = false
+	info.Snapshots, info.Ranges = false, false
 	return info, err
 }
 

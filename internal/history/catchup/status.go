@@ -137,9 +137,9 @@ func (p *progress) begin(part format.Part, name string, now time.Time) {
 func (p *progress) step(part format.Part, left int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.restores[part].done++
-	p.restores[part].left = left
-	p.restores[part].moved = time.Now()
+	if r := p.restores[part]; r != nil {
+		r.done, r.left, r.moved = r.done+1, left, time.Now()
+	}
 }
 
 // isRestoring reports whether the pieces of some snapshot are arriving. An import that

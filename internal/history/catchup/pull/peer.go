@@ -111,7 +111,7 @@ func (p *peer) refresh(now time.Time, nearest time.Duration) {
 }
 
 func (p *peer) hasRoom() bool {
-	return p.open < max(leastWindow, p.window) && len(p.calls) < mesh.MaxSyncCalls
+	return p.open < max(leastWindow, p.window) && len(p.calls) < mesh.MaxSyncCalls || len(p.calls) == 1 && p.calls[0].Piece.Bulk && p.serving > 0 && !p.behind
 }
 
 // hasOvertaken reports whether no holder of a piece can be waiting for our own link, which connections share about equally.

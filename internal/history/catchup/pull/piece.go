@@ -35,6 +35,9 @@ type Piece struct {
 	Patient bool
 	// Grace, unless it is zero, is after how long it may end as [Passed].
 	Grace time.Duration
+	// Bulk marks one of very many, which should fill the link and waste none of it. It is overdue only after twice the usual time
+	// for its Kind, and a peer that is sending one in good time may be asked for the next.
+	Bulk bool
 
 	search
 }
@@ -57,7 +60,8 @@ type search struct {
 
 	open   []*Call
 	winner *Call
-	most   int // the bytes that it may have, by the largest of late
+	usual  time.Duration // for a reply, if it is Bulk
+	most   int           // the bytes that it may have, by the largest of late
 
 	began    time.Time
 	roundAt  time.Time // when the present round began, or will
@@ -99,7 +103,7 @@ func (s *search) overdue(now time.Time, trip time.Duration) bool {
 		return true
 	}
 	last := len(s.open) - 1
-	return now.Sub(s.open[last].sent) >= min((patience+trip)<<min(last, 8), AttemptTimeout)
+	return now.Sub(s.open[last].sent) >= min(max(patience+trip, 2*s.usual)<<min(last, 8), AttemptTimeout)
 }
 
 // hear notes that a peer has not served the piece. One that goes on failing to read its batch log counts

@@ -99,15 +99,16 @@ type InfoResponse struct {
 	Schema []byte `protobuf:"bytes,17,opt,name=schema,proto3" json:"schema,omitempty"`
 	// Query takes keys. Otherwise the node asks for one key after another.
 	ManyKeys bool `protobuf:"varint,18,opt,name=many_keys,json=manyKeys,proto3" json:"many_keys,omitempty"`
-	// It has Writes and Apply, and its root covers all its state.
-	Leaps bool `protobuf:"varint,19,opt,name=leaps,proto3" json:"leaps,omitempty"`
 	// It has lost the committed state, and knows only its height and root. The node
 	// asks it for nothing but an Import of a later height.
 	NeedsSnapshot bool `protobuf:"varint,20,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
 	// Asks for the context of each leg of a bundle.
 	Context bool `protobuf:"varint,21,opt,name=context,proto3" json:"context,omitempty"`
 	// Execute takes singles, the flat form of a segment. Otherwise they come as items.
-	Flat          bool `protobuf:"varint,22,opt,name=flat,proto3" json:"flat,omitempty"`
+	Flat bool `protobuf:"varint,22,opt,name=flat,proto3" json:"flat,omitempty"`
+	// It has the four calls for ranges, and its root covers all its state. The node
+	// then brings it back by those, and never by Import.
+	Ranges        bool `protobuf:"varint,24,opt,name=ranges,proto3" json:"ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,13 +269,6 @@ func (x *InfoResponse) GetManyKeys() bool {
 	return false
 }
 
-func (x *InfoResponse) GetLeaps() bool {
-	if x != nil {
-		return x.Leaps
-	}
-	return false
-}
-
 func (x *InfoResponse) GetNeedsSnapshot() bool {
 	if x != nil {
 		return x.NeedsSnapshot
@@ -292,6 +286,13 @@ func (x *InfoResponse) GetContext() bool {
 func (x *InfoResponse) GetFlat() bool {
 	if x != nil {
 		return x.Flat
+	}
+	return false
+}
+
+func (x *InfoResponse) GetRanges() bool {
+	if x != nil {
+		return x.Ranges
 	}
 	return false
 }
@@ -1924,30 +1925,32 @@ func (x *ImportResponse) GetMissing() []uint32 {
 	return nil
 }
 
-type WritesRequest struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	FromHeight uint64                 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
-	ToHeight   uint64                 `protobuf:"varint,2,opt,name=to_height,json=toHeight,proto3" json:"to_height,omitempty"`
-	// 0 to 7. No key is in two pages.
-	Page          uint32 `protobuf:"varint,3,opt,name=page,proto3" json:"page,omitempty"`
+// A Range is the keys whose hashes begin with some bits. The application chooses
+// the hash, which should spread its keys evenly.
+type Range struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 32 bytes, which are zero after those bits.
+	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// 0 to 256.
+	Bits          uint32 `protobuf:"varint,2,opt,name=bits,proto3" json:"bits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WritesRequest) Reset() {
-	*x = WritesRequest{}
+func (x *Range) Reset() {
+	*x = Range{}
 	mi := &file_megablock_application_v1_application_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WritesRequest) String() string {
+func (x *Range) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WritesRequest) ProtoMessage() {}
+func (*Range) ProtoMessage() {}
 
-func (x *WritesRequest) ProtoReflect() protoreflect.Message {
+func (x *Range) ProtoReflect() protoreflect.Message {
 	mi := &file_megablock_application_v1_application_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1959,54 +1962,50 @@ func (x *WritesRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WritesRequest.ProtoReflect.Descriptor instead.
-func (*WritesRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use Range.ProtoReflect.Descriptor instead.
+func (*Range) Descriptor() ([]byte, []int) {
 	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{28}
 }
 
-func (x *WritesRequest) GetFromHeight() uint64 {
+func (x *Range) GetPrefix() []byte {
 	if x != nil {
-		return x.FromHeight
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *Range) GetBits() uint32 {
+	if x != nil {
+		return x.Bits
 	}
 	return 0
 }
 
-func (x *WritesRequest) GetToHeight() uint64 {
-	if x != nil {
-		return x.ToHeight
-	}
-	return 0
-}
-
-func (x *WritesRequest) GetPage() uint32 {
-	if x != nil {
-		return x.Page
-	}
-	return 0
-}
-
-type WritesResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 16 MiB.
-	Writes        []byte `protobuf:"bytes,1,opt,name=writes,proto3" json:"writes,omitempty"`
+type ExportRangeRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Range  *Range                 `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	Height uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// Unless zero, the asker has the range as it was at this height, so the net
+	// writes are enough. Fail with OUT_OF_RANGE if either height is not kept.
+	Since         uint64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WritesResponse) Reset() {
-	*x = WritesResponse{}
+func (x *ExportRangeRequest) Reset() {
+	*x = ExportRangeRequest{}
 	mi := &file_megablock_application_v1_application_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WritesResponse) String() string {
+func (x *ExportRangeRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WritesResponse) ProtoMessage() {}
+func (*ExportRangeRequest) ProtoMessage() {}
 
-func (x *WritesResponse) ProtoReflect() protoreflect.Message {
+func (x *ExportRangeRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_megablock_application_v1_application_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2018,41 +2017,57 @@ func (x *WritesResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WritesResponse.ProtoReflect.Descriptor instead.
-func (*WritesResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use ExportRangeRequest.ProtoReflect.Descriptor instead.
+func (*ExportRangeRequest) Descriptor() ([]byte, []int) {
 	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{29}
 }
 
-func (x *WritesResponse) GetWrites() []byte {
+func (x *ExportRangeRequest) GetRange() *Range {
 	if x != nil {
-		return x.Writes
+		return x.Range
 	}
 	return nil
 }
 
-type ApplyRequest struct {
+func (x *ExportRangeRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ExportRangeRequest) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+type ExportRangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The version to start from, which stays.
-	Parent        uint64 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
-	Writes        []byte `protobuf:"bytes,2,opt,name=writes,proto3" json:"writes,omitempty"`
+	// At most 16 MiB, in a form of the application's own. If the range would take
+	// more, they prove that instead.
+	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// About how many other bytes were read for them. The peer is charged for both.
+	WorkBytes     uint32 `protobuf:"varint,2,opt,name=work_bytes,json=workBytes,proto3" json:"work_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ApplyRequest) Reset() {
-	*x = ApplyRequest{}
+func (x *ExportRangeResponse) Reset() {
+	*x = ExportRangeResponse{}
 	mi := &file_megablock_application_v1_application_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ApplyRequest) String() string {
+func (x *ExportRangeResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ApplyRequest) ProtoMessage() {}
+func (*ExportRangeResponse) ProtoMessage() {}
 
-func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
+func (x *ExportRangeResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_megablock_application_v1_application_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2064,46 +2079,45 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
-func (*ApplyRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ExportRangeResponse.ProtoReflect.Descriptor instead.
+func (*ExportRangeResponse) Descriptor() ([]byte, []int) {
 	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{30}
 }
 
-func (x *ApplyRequest) GetParent() uint64 {
+func (x *ExportRangeResponse) GetData() []byte {
 	if x != nil {
-		return x.Parent
-	}
-	return 0
-}
-
-func (x *ApplyRequest) GetWrites() []byte {
-	if x != nil {
-		return x.Writes
+		return x.Data
 	}
 	return nil
 }
 
-type ApplyResponse struct {
+func (x *ExportRangeResponse) GetWorkBytes() uint32 {
+	if x != nil {
+		return x.WorkBytes
+	}
+	return 0
+}
+
+type HeldRangesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ApplyResponse) Reset() {
-	*x = ApplyResponse{}
+func (x *HeldRangesRequest) Reset() {
+	*x = HeldRangesRequest{}
 	mi := &file_megablock_application_v1_application_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ApplyResponse) String() string {
+func (x *HeldRangesRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ApplyResponse) ProtoMessage() {}
+func (*HeldRangesRequest) ProtoMessage() {}
 
-func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
+func (x *HeldRangesRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_megablock_application_v1_application_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2115,16 +2129,329 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
-func (*ApplyResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use HeldRangesRequest.ProtoReflect.Descriptor instead.
+func (*HeldRangesRequest) Descriptor() ([]byte, []int) {
 	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{31}
 }
 
-func (x *ApplyResponse) GetVersion() uint64 {
+type HeldRangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The committed state's, which supplies every range that has not been imported.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Root   []byte `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	// Sorted, and with every key in exactly one.
+	Ranges []*HeldRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// For how many heights the application is set to keep its writes. The node takes
+	// that for its peers' setting too, and renews a range at half that age.
+	Reach         uint64 `protobuf:"varint,4,opt,name=reach,proto3" json:"reach,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldRangesResponse) Reset() {
+	*x = HeldRangesResponse{}
+	mi := &file_megablock_application_v1_application_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldRangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldRangesResponse) ProtoMessage() {}
+
+func (x *HeldRangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_application_v1_application_proto_msgTypes[32]
 	if x != nil {
-		return x.Version
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldRangesResponse.ProtoReflect.Descriptor instead.
+func (*HeldRangesResponse) Descriptor() ([]byte, []int) {
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *HeldRangesResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
 	}
 	return 0
+}
+
+func (x *HeldRangesResponse) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *HeldRangesResponse) GetRanges() []*HeldRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *HeldRangesResponse) GetReach() uint64 {
+	if x != nil {
+		return x.Reach
+	}
+	return 0
+}
+
+type HeldRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Range         *Range                 `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldRange) Reset() {
+	*x = HeldRange{}
+	mi := &file_megablock_application_v1_application_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldRange) ProtoMessage() {}
+
+func (x *HeldRange) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_application_v1_application_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldRange.ProtoReflect.Descriptor instead.
+func (*HeldRange) Descriptor() ([]byte, []int) {
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *HeldRange) GetRange() *Range {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *HeldRange) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+type ImportRangeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the peer was asked.
+	Request *ExportRangeRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// The root at that height, which the node has checked against a certificate.
+	Root []byte `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	// If they are false, fail with DATA_LOSS and change nothing.
+	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRangeRequest) Reset() {
+	*x = ImportRangeRequest{}
+	mi := &file_megablock_application_v1_application_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRangeRequest) ProtoMessage() {}
+
+func (x *ImportRangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_application_v1_application_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRangeRequest.ProtoReflect.Descriptor instead.
+func (*ImportRangeRequest) Descriptor() ([]byte, []int) {
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ImportRangeRequest) GetRequest() *ExportRangeRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *ImportRangeRequest) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *ImportRangeRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type ImportRangeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The data prove that the range is too large, so the node asks for its halves.
+	TooLarge      bool `protobuf:"varint,1,opt,name=too_large,json=tooLarge,proto3" json:"too_large,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRangeResponse) Reset() {
+	*x = ImportRangeResponse{}
+	mi := &file_megablock_application_v1_application_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRangeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRangeResponse) ProtoMessage() {}
+
+func (x *ImportRangeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_application_v1_application_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRangeResponse.ProtoReflect.Descriptor instead.
+func (*ImportRangeResponse) Descriptor() ([]byte, []int) {
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ImportRangeResponse) GetTooLarge() bool {
+	if x != nil {
+		return x.TooLarge
+	}
+	return false
+}
+
+type CommitRangesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Root          []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitRangesRequest) Reset() {
+	*x = CommitRangesRequest{}
+	mi := &file_megablock_application_v1_application_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitRangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitRangesRequest) ProtoMessage() {}
+
+func (x *CommitRangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_application_v1_application_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitRangesRequest.ProtoReflect.Descriptor instead.
+func (*CommitRangesRequest) Descriptor() ([]byte, []int) {
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *CommitRangesRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *CommitRangesRequest) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+type CommitRangesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitRangesResponse) Reset() {
+	*x = CommitRangesResponse{}
+	mi := &file_megablock_application_v1_application_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitRangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitRangesResponse) ProtoMessage() {}
+
+func (x *CommitRangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_application_v1_application_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitRangesResponse.ProtoReflect.Descriptor instead.
+func (*CommitRangesResponse) Descriptor() ([]byte, []int) {
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{37}
 }
 
 var File_megablock_application_v1_application_proto protoreflect.FileDescriptor
@@ -2132,7 +2459,7 @@ var File_megablock_application_v1_application_proto protoreflect.FileDescriptor
 const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\n" +
 	"*megablock/application/v1/application.proto\x12\x18megablock.application.v1\"\r\n" +
-	"\vInfoRequest\"\x9b\x05\n" +
+	"\vInfoRequest\"\xa3\x05\n" +
 	"\fInfoResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x18\n" +
@@ -2154,11 +2481,11 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\foldest_rules\x18\x0f \x01(\x04R\voldestRules\x12!\n" +
 	"\fnewest_rules\x18\x10 \x01(\x04R\vnewestRules\x12\x16\n" +
 	"\x06schema\x18\x11 \x01(\fR\x06schema\x12\x1b\n" +
-	"\tmany_keys\x18\x12 \x01(\bR\bmanyKeys\x12\x14\n" +
-	"\x05leaps\x18\x13 \x01(\bR\x05leaps\x12%\n" +
+	"\tmany_keys\x18\x12 \x01(\bR\bmanyKeys\x12%\n" +
 	"\x0eneeds_snapshot\x18\x14 \x01(\bR\rneedsSnapshot\x12\x18\n" +
 	"\acontext\x18\x15 \x01(\bR\acontext\x12\x12\n" +
-	"\x04flat\x18\x16 \x01(\bR\x04flat\"'\n" +
+	"\x04flat\x18\x16 \x01(\bR\x04flat\x12\x16\n" +
+	"\x06ranges\x18\x18 \x01(\bR\x06rangesJ\x04\b\x13\x10\x14\"'\n" +
 	"\x0fDescribeRequest\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\x04R\x05rules\"*\n" +
 	"\x10DescribeResponse\x12\x16\n" +
@@ -2268,19 +2595,38 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\x06_chunk\">\n" +
 	"\x0eImportResponse\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x18\n" +
-	"\amissing\x18\x02 \x03(\rR\amissing\"a\n" +
-	"\rWritesRequest\x12\x1f\n" +
-	"\vfrom_height\x18\x01 \x01(\x04R\n" +
-	"fromHeight\x12\x1b\n" +
-	"\tto_height\x18\x02 \x01(\x04R\btoHeight\x12\x12\n" +
-	"\x04page\x18\x03 \x01(\rR\x04page\"(\n" +
-	"\x0eWritesResponse\x12\x16\n" +
-	"\x06writes\x18\x01 \x01(\fR\x06writes\">\n" +
-	"\fApplyRequest\x12\x16\n" +
-	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
-	"\x06writes\x18\x02 \x01(\fR\x06writes\")\n" +
-	"\rApplyResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion2\x8a\b\n" +
+	"\amissing\x18\x02 \x03(\rR\amissing\"3\n" +
+	"\x05Range\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x12\n" +
+	"\x04bits\x18\x02 \x01(\rR\x04bits\"y\n" +
+	"\x12ExportRangeRequest\x125\n" +
+	"\x05range\x18\x01 \x01(\v2\x1f.megablock.application.v1.RangeR\x05range\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x04R\x05since\"H\n" +
+	"\x13ExportRangeResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1d\n" +
+	"\n" +
+	"work_bytes\x18\x02 \x01(\rR\tworkBytes\"\x13\n" +
+	"\x11HeldRangesRequest\"\x93\x01\n" +
+	"\x12HeldRangesResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\x12;\n" +
+	"\x06ranges\x18\x03 \x03(\v2#.megablock.application.v1.HeldRangeR\x06ranges\x12\x14\n" +
+	"\x05reach\x18\x04 \x01(\x04R\x05reach\"Z\n" +
+	"\tHeldRange\x125\n" +
+	"\x05range\x18\x01 \x01(\v2\x1f.megablock.application.v1.RangeR\x05range\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"\x84\x01\n" +
+	"\x12ImportRangeRequest\x12F\n" +
+	"\arequest\x18\x01 \x01(\v2,.megablock.application.v1.ExportRangeRequestR\arequest\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"2\n" +
+	"\x13ImportRangeResponse\x12\x1b\n" +
+	"\ttoo_large\x18\x01 \x01(\bR\btooLarge\"A\n" +
+	"\x13CommitRangesRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\x16\n" +
+	"\x14CommitRangesResponse2\x83\n" +
+	"\n" +
 	"\x12ApplicationService\x12U\n" +
 	"\x04Info\x12%.megablock.application.v1.InfoRequest\x1a&.megablock.application.v1.InfoResponse\x12a\n" +
 	"\bDescribe\x12).megablock.application.v1.DescribeRequest\x1a*.megablock.application.v1.DescribeResponse\x12^\n" +
@@ -2290,9 +2636,12 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\x06Commit\x12'.megablock.application.v1.CommitRequest\x1a(.megablock.application.v1.CommitResponse\x12X\n" +
 	"\x05Query\x12&.megablock.application.v1.QueryRequest\x1a'.megablock.application.v1.QueryResponse\x12[\n" +
 	"\x06Export\x12'.megablock.application.v1.ExportRequest\x1a(.megablock.application.v1.ExportResponse\x12[\n" +
-	"\x06Import\x12'.megablock.application.v1.ImportRequest\x1a(.megablock.application.v1.ImportResponse\x12[\n" +
-	"\x06Writes\x12'.megablock.application.v1.WritesRequest\x1a(.megablock.application.v1.WritesResponse\x12X\n" +
-	"\x05Apply\x12&.megablock.application.v1.ApplyRequest\x1a'.megablock.application.v1.ApplyResponseBJZHtidewater.example/megablock/proto/megablock/application/v1;applicationv1b\x06proto3"
+	"\x06Import\x12'.megablock.application.v1.ImportRequest\x1a(.megablock.application.v1.ImportResponse\x12j\n" +
+	"\vExportRange\x12,.megablock.application.v1.ExportRangeRequest\x1a-.megablock.application.v1.ExportRangeResponse\x12g\n" +
+	"\n" +
+	"HeldRanges\x12+.megablock.application.v1.HeldRangesRequest\x1a,.megablock.application.v1.HeldRangesResponse\x12j\n" +
+	"\vImportRange\x12,.megablock.application.v1.ImportRangeRequest\x1a-.megablock.application.v1.ImportRangeResponse\x12m\n" +
+	"\fCommitRanges\x12-.megablock.application.v1.CommitRangesRequest\x1a..megablock.application.v1.CommitRangesResponseBJZHtidewater.example/megablock/proto/megablock/application/v1;applicationv1b\x06proto3"
 
 var (
 	file_megablock_application_v1_application_proto_rawDescOnce sync.Once
@@ -2306,40 +2655,46 @@ func file_megablock_application_v1_application_proto_rawDescGZIP() []byte {
 	return file_megablock_application_v1_application_proto_rawDescData
 }
 
-var file_megablock_application_v1_application_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_megablock_application_v1_application_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_megablock_application_v1_application_proto_goTypes = []any{
-	(*InfoRequest)(nil),      // 0: megablock.application.v1.InfoRequest
-	(*InfoResponse)(nil),     // 1: megablock.application.v1.InfoResponse
-	(*DescribeRequest)(nil),  // 2: megablock.application.v1.DescribeRequest
-	(*DescribeResponse)(nil), // 3: megablock.application.v1.DescribeResponse
-	(*ExecuteRequest)(nil),   // 4: megablock.application.v1.ExecuteRequest
-	(*Item)(nil),             // 5: megablock.application.v1.Item
-	(*Leg)(nil),              // 6: megablock.application.v1.Leg
-	(*Purse)(nil),            // 7: megablock.application.v1.Purse
-	(*Coin)(nil),             // 8: megablock.application.v1.Coin
-	(*Obligation)(nil),       // 9: megablock.application.v1.Obligation
-	(*ExecuteResponse)(nil),  // 10: megablock.application.v1.ExecuteResponse
-	(*Result)(nil),           // 11: megablock.application.v1.Result
-	(*Output)(nil),           // 12: megablock.application.v1.Output
-	(*Writes)(nil),           // 13: megablock.application.v1.Writes
-	(*Write)(nil),            // 14: megablock.application.v1.Write
-	(*ExpectRequest)(nil),    // 15: megablock.application.v1.ExpectRequest
-	(*ExpectResponse)(nil),   // 16: megablock.application.v1.ExpectResponse
-	(*SealRequest)(nil),      // 17: megablock.application.v1.SealRequest
-	(*SealResponse)(nil),     // 18: megablock.application.v1.SealResponse
-	(*CommitRequest)(nil),    // 19: megablock.application.v1.CommitRequest
-	(*CommitResponse)(nil),   // 20: megablock.application.v1.CommitResponse
-	(*QueryRequest)(nil),     // 21: megablock.application.v1.QueryRequest
-	(*QueryResponse)(nil),    // 22: megablock.application.v1.QueryResponse
-	(*Read)(nil),             // 23: megablock.application.v1.Read
-	(*ExportRequest)(nil),    // 24: megablock.application.v1.ExportRequest
-	(*ExportResponse)(nil),   // 25: megablock.application.v1.ExportResponse
-	(*ImportRequest)(nil),    // 26: megablock.application.v1.ImportRequest
-	(*ImportResponse)(nil),   // 27: megablock.application.v1.ImportResponse
-	(*WritesRequest)(nil),    // 28: megablock.application.v1.WritesRequest
-	(*WritesResponse)(nil),   // 29: megablock.application.v1.WritesResponse
-	(*ApplyRequest)(nil),     // 30: megablock.application.v1.ApplyRequest
-	(*ApplyResponse)(nil),    // 31: megablock.application.v1.ApplyResponse
+	(*InfoRequest)(nil),          // 0: megablock.application.v1.InfoRequest
+	(*InfoResponse)(nil),         // 1: megablock.application.v1.InfoResponse
+	(*DescribeRequest)(nil),      // 2: megablock.application.v1.DescribeRequest
+	(*DescribeResponse)(nil),     // 3: megablock.application.v1.DescribeResponse
+	(*ExecuteRequest)(nil),       // 4: megablock.application.v1.ExecuteRequest
+	(*Item)(nil),                 // 5: megablock.application.v1.Item
+	(*Leg)(nil),                  // 6: megablock.application.v1.Leg
+	(*Purse)(nil),                // 7: megablock.application.v1.Purse
+	(*Coin)(nil),                 // 8: megablock.application.v1.Coin
+	(*Obligation)(nil),           // 9: megablock.application.v1.Obligation
+	(*ExecuteResponse)(nil),      // 10: megablock.application.v1.ExecuteResponse
+	(*Result)(nil),               // 11: megablock.application.v1.Result
+	(*Output)(nil),               // 12: megablock.application.v1.Output
+	(*Writes)(nil),               // 13: megablock.application.v1.Writes
+	(*Write)(nil),                // 14: megablock.application.v1.Write
+	(*ExpectRequest)(nil),        // 15: megablock.application.v1.ExpectRequest
+	(*ExpectResponse)(nil),       // 16: megablock.application.v1.ExpectResponse
+	(*SealRequest)(nil),          // 17: megablock.application.v1.SealRequest
+	(*SealResponse)(nil),         // 18: megablock.application.v1.SealResponse
+	(*CommitRequest)(nil),        // 19: megablock.application.v1.CommitRequest
+	(*CommitResponse)(nil),       // 20: megablock.application.v1.CommitResponse
+	(*QueryRequest)(nil),         // 21: megablock.application.v1.QueryRequest
+	(*QueryResponse)(nil),        // 22: megablock.application.v1.QueryResponse
+	(*Read)(nil),                 // 23: megablock.application.v1.Read
+	(*ExportRequest)(nil),        // 24: megablock.application.v1.ExportRequest
+	(*ExportResponse)(nil),       // 25: megablock.application.v1.ExportResponse
+	(*ImportRequest)(nil),        // 26: megablock.application.v1.ImportRequest
+	(*ImportResponse)(nil),       // 27: megablock.application.v1.ImportResponse
+	(*Range)(nil),                // 28: megablock.application.v1.Range
+	(*ExportRangeRequest)(nil),   // 29: megablock.application.v1.ExportRangeRequest
+	(*ExportRangeResponse)(nil),  // 30: megablock.application.v1.ExportRangeResponse
+	(*HeldRangesRequest)(nil),    // 31: megablock.application.v1.HeldRangesRequest
+	(*HeldRangesResponse)(nil),   // 32: megablock.application.v1.HeldRangesResponse
+	(*HeldRange)(nil),            // 33: megablock.application.v1.HeldRange
+	(*ImportRangeRequest)(nil),   // 34: megablock.application.v1.ImportRangeRequest
+	(*ImportRangeResponse)(nil),  // 35: megablock.application.v1.ImportRangeResponse
+	(*CommitRangesRequest)(nil),  // 36: megablock.application.v1.CommitRangesRequest
+	(*CommitRangesResponse)(nil), // 37: megablock.application.v1.CommitRangesResponse
 }
 var file_megablock_application_v1_application_proto_depIdxs = []int32{
 	5,  // 0: megablock.application.v1.ExecuteRequest.items:type_name -> megablock.application.v1.Item
@@ -2354,33 +2709,41 @@ var file_megablock_application_v1_application_proto_depIdxs = []int32{
 	14, // 9: megablock.application.v1.Writes.writes:type_name -> megablock.application.v1.Write
 	5,  // 10: megablock.application.v1.ExpectRequest.items:type_name -> megablock.application.v1.Item
 	23, // 11: megablock.application.v1.QueryResponse.reads:type_name -> megablock.application.v1.Read
-	0,  // 12: megablock.application.v1.ApplicationService.Info:input_type -> megablock.application.v1.InfoRequest
-	2,  // 13: megablock.application.v1.ApplicationService.Describe:input_type -> megablock.application.v1.DescribeRequest
-	4,  // 14: megablock.application.v1.ApplicationService.Execute:input_type -> megablock.application.v1.ExecuteRequest
-	15, // 15: megablock.application.v1.ApplicationService.Expect:input_type -> megablock.application.v1.ExpectRequest
-	17, // 16: megablock.application.v1.ApplicationService.Seal:input_type -> megablock.application.v1.SealRequest
-	19, // 17: megablock.application.v1.ApplicationService.Commit:input_type -> megablock.application.v1.CommitRequest
-	21, // 18: megablock.application.v1.ApplicationService.Query:input_type -> megablock.application.v1.QueryRequest
-	24, // 19: megablock.application.v1.ApplicationService.Export:input_type -> megablock.application.v1.ExportRequest
-	26, // 20: megablock.application.v1.ApplicationService.Import:input_type -> megablock.application.v1.ImportRequest
-	28, // 21: megablock.application.v1.ApplicationService.Writes:input_type -> megablock.application.v1.WritesRequest
-	30, // 22: megablock.application.v1.ApplicationService.Apply:input_type -> megablock.application.v1.ApplyRequest
-	1,  // 23: megablock.application.v1.ApplicationService.Info:output_type -> megablock.application.v1.InfoResponse
-	3,  // 24: megablock.application.v1.ApplicationService.Describe:output_type -> megablock.application.v1.DescribeResponse
-	10, // 25: megablock.application.v1.ApplicationService.Execute:output_type -> megablock.application.v1.ExecuteResponse
-	16, // 26: megablock.application.v1.ApplicationService.Expect:output_type -> megablock.application.v1.ExpectResponse
-	18, // 27: megablock.application.v1.ApplicationService.Seal:output_type -> megablock.application.v1.SealResponse
-	20, // 28: megablock.application.v1.ApplicationService.Commit:output_type -> megablock.application.v1.CommitResponse
-	22, // 29: megablock.application.v1.ApplicationService.Query:output_type -> megablock.application.v1.QueryResponse
-	25, // 30: megablock.application.v1.ApplicationService.Export:output_type -> megablock.application.v1.ExportResponse
-	27, // 31: megablock.application.v1.ApplicationService.Import:output_type -> megablock.application.v1.ImportResponse
-	29, // 32: megablock.application.v1.ApplicationService.Writes:output_type -> megablock.application.v1.WritesResponse
-	31, // 33: megablock.application.v1.ApplicationService.Apply:output_type -> megablock.application.v1.ApplyResponse
-	23, // [23:34] is the sub-list for method output_type
-	12, // [12:23] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	28, // 12: megablock.application.v1.ExportRangeRequest.range:type_name -> megablock.application.v1.Range
+	33, // 13: megablock.application.v1.HeldRangesResponse.ranges:type_name -> megablock.application.v1.HeldRange
+	28, // 14: megablock.application.v1.HeldRange.range:type_name -> megablock.application.v1.Range
+	29, // 15: megablock.application.v1.ImportRangeRequest.request:type_name -> megablock.application.v1.ExportRangeRequest
+	0,  // 16: megablock.application.v1.ApplicationService.Info:input_type -> megablock.application.v1.InfoRequest
+	2,  // 17: megablock.application.v1.ApplicationService.Describe:input_type -> megablock.application.v1.DescribeRequest
+	4,  // 18: megablock.application.v1.ApplicationService.Execute:input_type -> megablock.application.v1.ExecuteRequest
+	15, // 19: megablock.application.v1.ApplicationService.Expect:input_type -> megablock.application.v1.ExpectRequest
+	17, // 20: megablock.application.v1.ApplicationService.Seal:input_type -> megablock.application.v1.SealRequest
+	19, // 21: megablock.application.v1.ApplicationService.Commit:input_type -> megablock.application.v1.CommitRequest
+	21, // 22: megablock.application.v1.ApplicationService.Query:input_type -> megablock.application.v1.QueryRequest
+	24, // 23: megablock.application.v1.ApplicationService.Export:input_type -> megablock.application.v1.ExportRequest
+	26, // 24: megablock.application.v1.ApplicationService.Import:input_type -> megablock.application.v1.ImportRequest
+	29, // 25: megablock.application.v1.ApplicationService.ExportRange:input_type -> megablock.application.v1.ExportRangeRequest
+	31, // 26: megablock.application.v1.ApplicationService.HeldRanges:input_type -> megablock.application.v1.HeldRangesRequest
+	34, // 27: megablock.application.v1.ApplicationService.ImportRange:input_type -> megablock.application.v1.ImportRangeRequest
+	36, // 28: megablock.application.v1.ApplicationService.CommitRanges:input_type -> megablock.application.v1.CommitRangesRequest
+	1,  // 29: megablock.application.v1.ApplicationService.Info:output_type -> megablock.application.v1.InfoResponse
+	3,  // 30: megablock.application.v1.ApplicationService.Describe:output_type -> megablock.application.v1.DescribeResponse
+	10, // 31: megablock.application.v1.ApplicationService.Execute:output_type -> megablock.application.v1.ExecuteResponse
+	16, // 32: megablock.application.v1.ApplicationService.Expect:output_type -> megablock.application.v1.ExpectResponse
+	18, // 33: megablock.application.v1.ApplicationService.Seal:output_type -> megablock.application.v1.SealResponse
+	20, // 34: megablock.application.v1.ApplicationService.Commit:output_type -> megablock.application.v1.CommitResponse
+	22, // 35: megablock.application.v1.ApplicationService.Query:output_type -> megablock.application.v1.QueryResponse
+	25, // 36: megablock.application.v1.ApplicationService.Export:output_type -> megablock.application.v1.ExportResponse
+	27, // 37: megablock.application.v1.ApplicationService.Import:output_type -> megablock.application.v1.ImportResponse
+	30, // 38: megablock.application.v1.ApplicationService.ExportRange:output_type -> megablock.application.v1.ExportRangeResponse
+	32, // 39: megablock.application.v1.ApplicationService.HeldRanges:output_type -> megablock.application.v1.HeldRangesResponse
+	35, // 40: megablock.application.v1.ApplicationService.ImportRange:output_type -> megablock.application.v1.ImportRangeResponse
+	37, // 41: megablock.application.v1.ApplicationService.CommitRanges:output_type -> megablock.application.v1.CommitRangesResponse
+	29, // [29:42] is the sub-list for method output_type
+	16, // [16:29] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_megablock_application_v1_application_proto_init() }
@@ -2397,7 +2760,7 @@ func file_megablock_application_v1_application_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_megablock_application_v1_application_proto_rawDesc), len(file_megablock_application_v1_application_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
