@@ -11,10 +11,10 @@ It read the differences of the existing tests, the models' expectations and the 
 | Fail-backs under format 3, in the engine's `fence_test.go`, `failback_test.go` and `wiped_test.go` | These ran under format 3, and now run under format 4. A chain of format 3 has lost its fences, so a key can sign twice where `ee4f8228` noticed the spare. After this review it is listed as a regression, with `TestAFailBackBesideALiarIsNoticedUnderFormat3` as its expected failure. The promise not to sign twice names it. | Restore the guard for format 3. To list it mends nothing. |
 | The promise that a height commits, and `TestAKeyThatIsAQuorumByItselfAsksItsPeersAfterAFailBack` | Any start of a validator with over two thirds may now need an operator. The test demanded that it goes on alone, and now demands that it does not. The simulation's operator steps in there. In return a timer no longer permits a double signature. | None keeps both. This one was chosen deliberately. |
 | `TestAStarvedVoterThatIsNeededKeepsUp` | It passed with a p99 under 2 s, and is now an expected failure at about 7 s, since every voter checks every signature. At first its name had gone to a scene with signatures 4.4 times as cheap. After this review the unchanged scene has its name back, and is listed as a regression. | None keeps both that pace and the check of every signature. |
-| `spec/check`, for `stints` | The model held with any clocks and four starts. It now has three starts, with wipes besides, and **no search shows that it holds with a slow clock**. `SLOW_CLOCK` is used only with `NO_GREETING_AGAIN`, which must fail, so that search might fail with the rule in place too. | That search has since been added, and holds in 151,438 states. The fourth start is still not searched. |
+| `spec/check`, for `stints` | The model held with any clocks and four starts. It now has three starts, with wipes besides, and **no search shows that it holds with a slow clock**. `SLOW_CLOCK` is used only with `NO_GREETING_AGAIN`, which must fail, so that search might fail with the rule in place too. | That search has since been added, and holds in 151,438 states. `-DSTARTS=4` holds too, in 31.8 million states, which is too many for CI. |
 | The simulation's rule for reboots, in `reboot_test.go` | A key that owes its fence may recover unattended, or get an operator's help, although it has not rebooted. The known issues have that limit. | None, while a recovered key signs before its fence. |
 | The planted bug "a lock that a restart forgets" | A scripted scene catches it, where drawn storms did. The scene is a sound test of the product, but nothing shows any more that the storms can find this fork. | Hunt it by seeds in `.ci/run full`. |
-| `TestAnEquivocationOfAFarYearIsProven` | It has lost the half that demanded a valid proof, which went through CometBFT's evidence pool. `compareCommit` skips such a precommit, as it did before, so nothing reports one now. | Report the conflict with the commit's own signed bytes. |
+| `TestAnEquivocationOfAFarYearIsProven` | It has lost the half that demanded a valid proof, which went through CometBFT's evidence pool. `compareCommit` skips such a precommit, as it did before, so nothing reports one now. | The conflict is now reported with the commit's own signed bytes, and the test is whole again. |
 
 The other changes to the promises add one, add a test to one, and raise the power that a forged transaction takes from over a third to a quorum.
 
