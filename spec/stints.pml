@@ -8,7 +8,7 @@
  * the traitor's is one honest peer. A recovery takes both.
  *
  * A key without a memo either waits for its fence, or recovers and then owes it. The adversary decides when a height
- * is decided, and whether it has the fences that were asked for.
+ * is decided, and whether it has the fences that were asked for. A key that waits takes any such fence, which the code does not.
  *
  *   SEVEN       there are seven validators, two of them traitors, a recovery may miss one honest peer, and one is wiped
  *   SLOW_CLOCK  the spare's clock is behind the first machine's start, and no peer is wiped
@@ -46,7 +46,7 @@ typedef Peer {
 	byte heard, saved; /* the highest stint that it knows */
 	byte tip;
 	byte waits;        /* if it is wiped, the height above which its fence must lie */
-	byte fence         /* its last in the chain */
+	byte fences        /* the set of heights that have given it one */
 }
 
 Machine m[2];
@@ -83,8 +83,8 @@ hidden byte k;
 #define CLOCK (highest(used) + 1)
 #endif
 
-/* voter.remembers. A peer's earlier fences are left out, which only lets the key sign more. */
-#define isForgetful(i) (m[me].owed > 0 && p[i].fence <= m[me].tip && p[i].fence > max(m[me].owed - 2, kept[i]) + 1)
+/* voter.remembers */
+#define isForgetful(i) (m[me].owed > 0 && (p[i].fences & (2 << m[me].tip) - 1) >> max(m[me].owed - 2, kept[i]) + 2 > 0)
 #define remembers(i) (i < PEERS && answered >> i & 1 && !isForgetful(i % PEERS))
 #define anyForgetful (isForgetful(0) || isForgetful(1))
 #ifdef NO_FORGETFUL
@@ -211,7 +211,7 @@ inline decide(whom) {
 	height++;
 	printf("height %d is decided, with a fence for %d\n", height, whom);
 	when(whom == PEERS, fences = fences | 1 << height; mark[height] = askedMark; asked = 0; askedMark = 0);
-	when(whom < PEERS, cameBack; p[whom % PEERS].waits = 0; p[whom % PEERS].fence = height; p[whom % PEERS].tip = height)
+	when(whom < PEERS, cameBack; p[whom % PEERS].waits = 0; p[whom % PEERS].fences = p[whom % PEERS].fences | 1 << height; p[whom % PEERS].tip = height)
 }
 
 /* No machine follows the last run, so nothing is gained by its return. */

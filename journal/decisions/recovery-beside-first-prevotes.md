@@ -42,9 +42,12 @@ All are exhaustive. The times are of one core on a machine with a load of over 2
 | `greeting`, 2 lost records | 2.6 million | 64 s | yes |
 | `greeting -DFRESH`, with the precommits of any of three heights | 378,000 | 5 s | yes |
 | `stints -DDEPTH=2` | 3.4 million | 30 s | yes |
+| `stints -DDEPTH=3 -DHEIGHTS=4` | 20.5 million | 42 s | no |
 
 `ahead` found one double signature. A key is recovered at N+1 with a forgotten prevote at N+2, and a second loses its record before N+1 is decided. With the traitor those are three quarters of the power,
 so that is beyond a recovery's bound, and was so before. The operator's page now says for how long a recovered validator counts.
+
+The deeper search of `stints` first ended in a double prevote that the code cannot make: the model kept only a peer's last fence, and hid an earlier one from a machine whose tip lay between the two. It now keeps all.
 
 **Not searched:** two first polkas, an unattended recovery over both heights at once, and that the second lock ends in calm.
 
