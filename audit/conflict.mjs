@@ -25,7 +25,7 @@ function statement(key, chain, { kind, height, round }, block) {
 // Sends one statement on a connection of its own, as a second copy of the validator would, and returns that connection. If `forged`, the wrong key signs.
 export async function say(validator, witness, genesis, position, block, forged) {
   const hash = W.genesisHash(genesis), key = validator.account("node").key, body = statement(forged ? key : validator.account("consensus").key, hash.slice(0, 50), position, block);
-  const link = tls.connect({ host: "127.0.0.1", port: witness.port - 1, ALPNProtocols: [`megablock/1/${hash}/votes`], rejectUnauthorized: false, key: key.export({ format: "pem", type: "pkcs8" }), cert: certificate(key) });
+  const link = tls.connect({ host: "127.0.0.1", port: witness.port - 1, ALPNProtocols: [`megablock/2/${hash}/votes`], rejectUnauthorized: false, key: key.export({ format: "pem", type: "pkcs8" }), cert: certificate(key) });
   await once(link.resume(), "secureConnect");
   link.on("error", () => {}).write(W.cat(1, position.kind === "proposal" ? 0x11 : 0x10, 0, W.u64be(body.length), body));
   return link;

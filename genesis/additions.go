@@ -20,6 +20,7 @@ type Tag uint64
 var knownTags = map[Tag]string{
 	TagHeights:        "heights",
 	TagEarlierHeights: "earlier_heights",
+	TagPrograms:       "programs",
 }
 
 // BindsClients reports whether a client must understand the addition. Nodes must understand all.

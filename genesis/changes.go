@@ -3,6 +3,7 @@ package genesis
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/printable"
@@ -79,6 +80,9 @@ func Changes(old, next *Charter) (lines []string) {
 		if t.Schema != was.Schema {
 			say("%s gets the schema %s", t.Name, t.Schema)
 		}
+		if programs := next.Programs(format.Part(part)); !slices.Equal(programs, old.Programs(format.Part(part))) {
+			say("the programs that %s should run become those with the hashes %v", t.Name, programs)
+		}
 		if t.Suspended && !was.Suspended {
 			say("%s is suspended, and takes no transactions", t.Name)
 		} else if was.Suspended && !t.Suspended {
@@ -102,6 +106,7 @@ func Changes(old, next *Charter) (lines []string) {
 	for _, tag := range next.Additions.changedFrom(old.Additions) {
 		switch root := next.HeightRoot(tag); tag {
 		case TagHeights: // Every charter has another.
+		case TagPrograms: // Each application has its line.
 		case TagEarlierHeights:
 			say("clients take heights %d to %d by the root %s", root.First, root.Last, root.Hash)
 		default:

@@ -35,6 +35,7 @@ Without --motion the signer acts by itself: as a council that is an account, or 
   install NAME RULES bundles | singles_only CONFIG   an application: RULES is 1 for a new one on the kit, and CONFIG is JSON in quotes, or ""
                                                  pass it together with its schema, whose HASH 'megablock conform' prints
   application NAME rules NUMBER | schema 0xHASH | state suspended | state running
+  application NAME program 0xHASH                once format 4 is in force: the SHA-256 of its file, or up to 8 one after another
   application NAME config CONFIG                 under charter format 3, for a suspended one that has never started
   application NAME max_growth | free_growth | leg_price | public_rate | byte_share NUMBER
   set byte_price | growth_price | node_price | row_price | max_rows NUMBER

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -15,14 +16,27 @@ import (
 // It lets a test hold a node at a step that passes too quickly to catch, and leaves the product free of hooks.
 func BuildEdited(t *testing.T, file, old, new string) string {
 	t.Helper()
-	path, dir := filepath.Join(root, file), t.TempDir()
-	source := ReadFile(t, path)
-	if n := strings.Count(source, old); n != 1 {
-		t.Fatalf("%s has %d matches of %q, not one: bring the test's edit up to date", file, n, old)
+	return BuildWithEdits(t, Edit{file, old, new})
+}
+
+// An Edit replaces the one occurrence of a text in a source file.
+type Edit struct{ File, Old, New string }
+
+// BuildWithEdits is [BuildEdited] for several files.
+func BuildWithEdits(t *testing.T, edits ...Edit) string {
+	t.Helper()
+	dir, replaced := t.TempDir(), map[string]string{}
+	for i, e := range edits {
+		path := filepath.Join(root, e.File)
+		source := ReadFile(t, path)
+		if n := strings.Count(source, e.Old); n != 1 {
+			t.Fatalf("%s has %d matches of %q, not one: bring the test's edit up to date", e.File, n, e.Old)
+		}
+		replaced[path] = filepath.Join(dir, strconv.Itoa(i)+".go")
+		Check(t, os.WriteFile(replaced[path], []byte(strings.Replace(source, e.Old, e.New, 1)), 0o600))
 	}
-	edited, overlay, program := filepath.Join(dir, "edited.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "megablock")
-	Check(t, os.WriteFile(edited, []byte(strings.Replace(source, old, new, 1)), 0o600))
-	Check(t, os.WriteFile(overlay, must.Get(json.Marshal(map[string]any{"Replace": map[string]string{path: edited}})), 0o600))
+	overlay, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "megablock")
+	Check(t, os.WriteFile(overlay, must.Get(json.Marshal(map[string]any{"Replace": replaced})), 0o600))
 	cmd := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", program)
 	if HasRaceDetector() {
 		cmd.Args = append(cmd.Args, "-race")

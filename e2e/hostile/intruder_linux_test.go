@@ -89,7 +89,7 @@ func newIntruder(v *Node, counts *traffic) *intruder {
 	config := &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}}} //nolint:gosec // it has nothing to lose
 	for _, class := range []mesh.Class{mesh.Votes, mesh.Batches, mesh.Sync} {
 		hash := v.Genesis.Hash()
-		config.NextProtos = append(config.NextProtos, fmt.Sprintf("megablock/1/%x/%s", hash[:], class))
+		config.NextProtos = append(config.NextProtos, fmt.Sprintf("megablock/2/%x/%s", hash[:], class))
 	}
 	return &intruder{Node: v, lane: slices.Index(v.Nodes, v), tls: config, traffic: counts}
 }

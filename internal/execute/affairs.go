@@ -19,5 +19,12 @@ func (x *Executor) Agenda() order.Agenda {
 	return x.state.Agenda()
 }
 
+// Formats returns the newest that each validator has declared.
+func (x *Executor) Formats() order.Formats {
+	x.stateMu.RLock()
+	defer x.stateMu.RUnlock()
+	return x.state.Formats()
+}
+
 // IsUnnamed reports whether no manifest has given an application's root yet.
 func (x *Executor) IsUnnamed(part format.Part) bool { return x.current().isUnnamed(part) }

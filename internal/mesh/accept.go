@@ -106,7 +106,7 @@ func (m *Mesh) authenticate(ctx context.Context, socket net.Conn, awaitTurn func
 	}
 	limitRetransmission(socket)
 	c := newConn(l, socket, stream)
-	c.key = keyOf(stream.ConnectionState())
+	m.identity.establish(c, stream.ConnectionState())
 	c.openingTicks = m.now.Load() - began
 	return c, nil
 }

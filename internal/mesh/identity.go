@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"slices"
 	"sync/atomic"
 )
 
@@ -20,21 +19,18 @@ var (
 
 // An identity authenticates connections. Certificates are mere envelopes for
 // node keys: TLS proves possession of the key, and the key alone is checked.
-// The negotiated protocol name binds a connection to one network and one class.
+// The negotiated protocol name binds a connection to one network, one class and one [Version].
 type identity struct {
 	certificate atomic.Pointer[tls.Certificate]
-	door        Door     // or nil
-	protocols   []string // by class
-	port        string   // of this validator's address: see [Mesh.Callers]
+	door        Door // or nil
+	protocols   protocols
+	port        string // of this validator's address: see [Mesh.Callers]
 	directory   atomic.Pointer[directory]
 }
 
 func newIdentity(key ed25519.PrivateKey, genesis [32]byte, port string) (*identity, error) {
-	id := &identity{port: port}
+	id := &identity{port: port, protocols: protocolsOf(genesis, OldestVersion, NewestVersion)}
 	id.directory.Store(new(directory))
-	for _, name := range classNames {
-		id.protocols = append(id.protocols, fmt.Sprintf("megablock/1/%x/%s", genesis, name))
-	}
 	return id, id.certify(key, nil)
 }
 
@@ -50,8 +46,8 @@ func (id *identity) certify(key ed25519.PrivateKey, credential []byte) error {
 
 // identify returns the link to which a connection belongs.
 func (id *identity) identify(state tls.ConnectionState) (*link, error) {
-	class := slices.Index(id.protocols, state.NegotiatedProtocol)
-	if class < 0 {
+	agreed, known := id.protocols.find(state.NegotiatedProtocol)
+	if !known {
 		return nil, errOtherNetwork
 	}
 	if len(state.PeerCertificates) == 0 {
@@ -61,7 +57,14 @@ func (id *identity) identify(state tls.ConnectionState) (*link, error) {
 	if p == nil {
 		return nil, errUnknownKey
 	}
-	return p.links[class], nil
+	return p.links[agreed.class], nil
+}
+
+// establish notes what a finished handshake has proven and agreed.
+func (id *identity) establish(c *conn, state tls.ConnectionState) {
+	agreed, _ := id.protocols.find(state.NegotiatedProtocol)
+	c.key = keyOf(state)
+	c.link.peer.version.Store(uint32(agreed.version))
 }
 
 // keyOf returns the node key that a connection has proven.
@@ -81,7 +84,7 @@ func (id *identity) baseConfig() *tls.Config {
 
 func (id *identity) dialConfig(l *link) *tls.Config {
 	config := id.baseConfig()
-	config.NextProtos = []string{id.protocols[l.class]}
+	config.NextProtos = id.protocols.names(l.class)
 	config.InsecureSkipVerify = true //nolint:gosec // There is no authority to ask; VerifyConnection pins the key.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		found, err := id.identify(state)
@@ -106,11 +109,11 @@ func (id *identity) dialConfig(l *link) *tls.Config {
 // spends none on one that cannot even name the network. It calls refused with the port that an unknown key names.
 func (id *identity) acceptConfig(awaitTurn func() error, refused func(port string)) *tls.Config {
 	config := id.baseConfig()
-	config.NextProtos = id.protocols
+	config.NextProtos = id.protocols.names()
 	config.ClientAuth = tls.RequireAnyClientCert
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if len(hello.SupportedProtos) != 1 || !slices.Contains(id.protocols, hello.SupportedProtos[0]) {
-			return nil, errOtherNetwork
+		if err := id.protocols.check(hello.SupportedProtos); err != nil {
+			return nil, err
 		}
 		return nil, awaitTurn()
 	}

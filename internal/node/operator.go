@@ -29,6 +29,11 @@ func (n *node) addAdoption(executor *execute.Executor, lanes *lane.Lanes) {
 	if !n.inherited {
 		c.Programs = n.applications
 	}
+	n.add("formats", func(ctx context.Context) error {
+		adoption.Declare(ctx, c, n.keyInForce, executor.Formats)
+		<-ctx.Done()
+		return nil
+	})
 	n.add("adoption", func(ctx context.Context) error {
 		if err := adoption.Run(ctx, c); err != nil {
 			n.log.Error("this validator has no operator, and so no vote for the charter: mend that and start again", "error", err)

@@ -163,6 +163,10 @@ func (s *Store) SetAsideAbove(height format.Height) (some bool, err error) {
 func (s *Store) Add(encoded []byte, charter *genesis.Charter) error {
 	s.adding.Lock()
 	defer s.adding.Unlock()
+	// A validator applies the vote for a later format as any other, so it is here that its release ends.
+	if err := charter.CheckForNode(); err != nil {
+		return err
+	}
 	if charter.Previous == s.book.HashOf(s.book.Newest()) {
 		if err := s.save(len(s.book.Charters()), encoded); err != nil {
 			return err

@@ -1,4 +1,4 @@
-// Package adoption casts a validator's vote for the network's first charter, and names its operator.
+// Package adoption casts a validator's vote for the network's first charter, and names its operator. It also declares which formats it follows.
 package adoption
 
 import (
@@ -87,8 +87,12 @@ func (c Config) vote(ctx context.Context, operator format.Address, height format
 			return 0, err
 		}
 	}
-	g := c.Book.Genesis()
-	draft := format.Draft{Genesis: g.Hash(), Expiry: height + g.Window/2 + 1, Legs: []format.Leg{order.AdoptLeg(operator, programs)}}
+	return c.send(ctx, order.AdoptLeg(operator, programs), height+c.Book.Genesis().Window/2+1)
+}
+
+// send signs a leg with the node key, and returns its expiry if it was admitted.
+func (c Config) send(ctx context.Context, leg format.Leg, expiry format.Height) (format.Height, error) {
+	draft := format.Draft{Genesis: c.Book.Genesis().Hash(), Expiry: expiry, Legs: []format.Leg{leg}}
 	tx, err := draft.Sign(c.NodeKey)
 	if err == nil {
 		err = c.Executor.Admit([]*format.Tx{tx})[0]

@@ -168,6 +168,8 @@ func (t *sitting) set(_ format.Address, args format.Values) fault {
 	case name == "format" && value.Kind == number && value.Uint >= max(c.Format, genesis.Format3) && value.Uint <= t.release.newestFormat():
 		c.Format = value.Uint
 		*t.ambiguous = *t.ambiguous || t.charter(t.height).Format < c.Format
+	case name == "format" && value.Kind == number && value.Uint > genesis.Format4 && t.charter(t.height).Format >= genesis.Format4:
+		f = t.setLaterFormat(c, value.Uint)
 	case name == "earlier_heights":
 		f = t.nameEarlierHeights(c, value)
 	case name == "block_interval" && t.charter(t.height).Format >= genesis.Format4:
@@ -246,6 +248,8 @@ func (t *sitting) application(_ format.Address, args format.Values) fault {
 	switch n, known := numbers[field]; {
 	case field == "config" && value.Kind == text && t.hasFormat3():
 		return t.correct(format.Part(part), tenant, value.Data)
+	case field == "program" && t.charter(t.height).Format >= genesis.Format4:
+		return namePrograms(c, format.Part(part), value)
 	case field == "time_share":
 		return reject(format.CodeUnsupported, "%s cannot be set, since it would have no effect in this release", field)
 	case (field == "max_growth" || field == "free_growth") && tenant.Rules == 0:
@@ -266,12 +270,27 @@ func (t *sitting) application(_ format.Address, args format.Values) fault {
 	return nil
 }
 
+// namePrograms takes hashes one after another, or none.
+func namePrograms(c *genesis.Charter, part format.Part, value format.Value) fault {
+	const size = len(format.Hash{})
+	if value.Kind != format.KindBytes || len(value.Data)%size != 0 || len(value.Data) > genesis.MaxPrograms*size {
+		return reject(format.CodeBadCall, "program is the bytes of up to %d SHA-256 hashes", genesis.MaxPrograms)
+	}
+	var hashes []format.Hash
+	for hash := range slices.Chunk([]byte(value.Data), size) {
+		hashes = append(hashes, format.Hash(hash))
+	}
+	c.SetPrograms(part, hashes)
+	return nil
+}
+
 // maxRules bounds an application's rules.
 const maxRules = 1 << 32
 
 // Preview returns the charter that the council or its nominee would make of one by some calls, or else why it could not. It knows no rows, and no roots.
 func Preview(g *genesis.Genesis, c *genesis.Charter, motion []format.Leg) (*genesis.Charter, format.Outcome) {
 	t := (&State{genesis: g, genesisHash: g.Hash(), height: c.Start, affairs: affairs{newest: c}}).sit(0)
+	t.previews = true
 	t.heights = format.HeightRoot{} // The tree of that state begins anew.
 	for i, leg := range motion {
 		var actor format.Address

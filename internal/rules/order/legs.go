@@ -81,6 +81,7 @@ var format3Methods = map[string]method{
 
 // format4Methods come before those under format 4.
 var format4Methods = map[string]method{
+	methodFollows:       {"the newest format of the validator's release", []format.Kind{number}, false, (*sitting).follows},
 	format.MethodRevoke: {"nothing", nil, false, (*sitting).revoke},
 }
 

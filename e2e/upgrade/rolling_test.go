@@ -1,0 +1,156 @@
+package upgrade
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tidewater.example/megablock/client"
+	. "tidewater.example/megablock/e2e/harness"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
+)
+
+var (
+	rollingRate = flag.Float64("rolling-rate", 100, "payments a second while a network rolls to a later release")
+	rollFrom    = flag.String("roll-from", "", "the `program` of the last release, for a network to roll from in place of this one")
+)
+
+// buildNextRelease returns this program with a later format and a later peer protocol.
+func buildNextRelease(t *testing.T) string {
+	return BuildWithEdits(t,
+		Edit{File: "genesis/charter.go", Old: "NewestFormat = Format", New: "NewestFormat = 1 + Format"},
+		Edit{File: "internal/mesh/version.go", Old: "NewestVersion Version = ", New: "NewestVersion Version = 1 + "})
+}
+
+// keepLoading sends so many payments a second, until stop is called.
+func keepLoading(c *council, p *tape, perSecond rate.Limit) (stop func()) {
+	var load sync.WaitGroup
+	sending, cancel := context.WithCancel(c.T.Context())
+	load.Go(func() {
+		for pace := rate.NewLimiter(perSecond, 1+int(perSecond/100)); pace.Wait(sending) == nil; {
+			sent := time.Now()
+			load.Add(1)
+			c.Client.Start(c.T.Context(), client.Submission{
+				Sign: func() (*format.Tx, error) { return c.Client.Sign(Tip()) },
+				Done: func(receipt *client.Receipt, err error) { p.note(sent, receipt, err); load.Done() },
+			})
+		}
+	})
+	return sync.OnceFunc(func() { cancel(); load.Wait() })
+}
+
+func (p *tape) count() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.waits) + p.failed
+}
+
+func warns(v *Node, text string) bool {
+	return slices.ContainsFunc(v.Status().GetWarnings(), func(warning string) bool { return strings.Contains(warning, text) })
+}
+
+// It fails if a payment does. The gaps that it logs mean something on a quiet machine, and there none should be over a second.
+func TestANetworkRollsToALaterReleaseUnderLoad(t *testing.T) {
+	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 1, 1, 1)
+	next, later := buildNextRelease(t), client.NodeLeg("set", format.Text("format"), format.Uint(genesis.NewestFormat+1))
+	for _, v := range n.Nodes {
+		v.Program = *rollFrom
+	}
+	c := conveneAt(n, genesis.DefaultBlockInterval)
+	var p tape
+	stop := keepLoading(c, &p, rate.Limit(*rollingRate))
+	defer stop()
+	phase := func(name string) {
+		from := c.Client.Height()
+		Await(t, "more receipts", func() bool { return p.count() > 0 && c.Client.Height() > from+4 })
+		p.report(t, name)
+	}
+	replace := func(v *Node, program string) {
+		StopCleanly(v)
+		v.Program = program
+		Start(v)
+		AwaitReady(v)
+		Await(t, v.Name+" to be ready and to vote", func() bool { ready, _ := v.Readiness(""); return ready })
+	}
+	// Each release judges every vote, and must come to the same result, or one would dissent.
+	awaitDeclared := func(power int) {
+		want := fmt.Sprintf("only %d of the 3 voting power", power)
+		Await(t, want, func() bool {
+			v := n.Nodes[0]
+			trace, err := c.Client.DryRun(Patient(t), SignedBy(v.Key(v.Home.OperatorKeyFile()), client.Vote(1, later)...), client.ReadOptions{})
+			return err == nil && (power < 3 && strings.Contains(trace.Outcome.Reason, want) || power >= 3 && trace.Outcome.Status == format.Applied)
+		})
+	}
+	refuse := func(power int) {
+		awaitDeclared(power)
+		v := n.Nodes[0]
+		if receipt, err := c.Client.Submit(Patient(t), SignedBy(v.Key(v.Home.OperatorKeyFile()), client.Vote(1, later)...)); err != nil || receipt.Outcome.Code != format.CodeUnsupported {
+			t.Fatalf("a vote for a format that %d validators have: %+v, %v", power, receipt, err)
+		}
+	}
+	phase("calm")
+
+	replace(n.Nodes[0], next)
+	replace(n.Nodes[1], next)
+	refuse(2)
+	Await(t, "the status to name the earlier release", func() bool { return warns(n.Nodes[0], "earlier release: validator2, validator3") })
+	replace(n.Nodes[2], next)
+	awaitDeclared(3)
+	phase("roll")
+
+	replace(n.Nodes[1], *rollFrom)
+	refuse(2)
+	phase("roll back")
+
+	replace(n.Nodes[1], next)
+	awaitDeclared(3)
+	straggler := n.Nodes[3]
+	for _, v := range n.Nodes {
+		if status := v.Status(); len(status.GetDisagreements()) > 0 {
+			t.Errorf("%s: %v", v.Name, status.GetDisagreements())
+		}
+	}
+	straggler.Process.Doomed.Store(true)
+	charter := c.pass(later)
+	AwaitExits(straggler)
+	WantText(t, straggler.Logs(), "this program must be upgraded", fmt.Sprint("has format ", genesis.NewestFormat+1))
+	straggler.Program = next
+	Start(straggler)
+	c.awaitStart(charter)
+	AwaitReady(n.Nodes...)
+	phase("format")
+	stop()
+	if p.failed > 0 || warns(n.Nodes[0], "earlier release") {
+		t.Errorf("%d payments did not apply, and the warnings are %q", p.failed, n.Nodes[0].Status().GetWarnings())
+	}
+}
+
+func TestTheStatusShowsWhoRunsAnotherProgram(t *testing.T) {
+	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 1)
+	program := must.Get(os.ReadFile(Megablock()))
+	altered := append(slices.Clip(program), 0)
+	n.Nodes[1].Program = n.Nodes[1].Home.Path("megablock")
+	Check(t, os.WriteFile(n.Nodes[1].Program, altered, 0o700))
+	convene(n)
+	const another = "ledger runs another program"
+	n.Pass(fmt.Sprintf("application ledger program 0x%s", format.Sum(program)))
+	Await(t, "the warning", func() bool {
+		return warns(n.Nodes[1], another+" than the council has named: its hash here is "+format.Sum(altered).String())
+	})
+	stdout, stderr, _ := Try(t, "status", "--home", n.ClientHome())
+	if WantText(t, stdout+stderr, another); warns(n.Nodes[0], "program") {
+		t.Errorf("the validator with the right program says %q", n.Nodes[0].Status().GetWarnings())
+	}
+	n.Pass(fmt.Sprintf("application ledger program 0x%s%s", format.Sum(program), format.Sum(altered)))
+	Await(t, "the warning to end", func() bool { return !warns(n.Nodes[1], another) })
+}
