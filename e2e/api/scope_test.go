@@ -218,6 +218,7 @@ func (c *consortium) probes() (telling, harmless map[string][]probe) {
 			_ = stream.Send(&apiv1.SubmitStreamRequest{Transactions: [][]byte{forged}})
 			return fmt.Append(nil, must.Get(stream.Receive()))
 		}},
+		"GetTimeline":    {unary(service.GetTimeline, &apiv1.GetTimelineRequest{Id: c.trades[0].ID.String()})},
 		"GetAccount":     {unary(service.GetAccount, &apiv1.GetAccountRequest{Account: alice.String()})},
 		"GetPass":        {unary(service.GetPass, &apiv1.GetPassRequest{NodeKey: own.String()})},
 		"GetSchema":      {unary(service.GetSchema, &apiv1.GetSchemaRequest{Application: "ledger"})},
@@ -273,8 +274,9 @@ func TestMembersAreRefusedWhatIsOthers(t *testing.T) {
 	refusal := func(probe probe) string { return string(probe(ctx, s)) }
 	type service = apiv1connect.NodeServiceClient
 	for name, probe := range map[string]probe{
-		"a row":  unary(service.GetAccount, &apiv1.GetAccountRequest{Account: alice.String(), Reference: 1}),
-		"a pass": unary(service.GetPass, &apiv1.GetPassRequest{NodeKey: customer.String()}),
+		"a row":      unary(service.GetAccount, &apiv1.GetAccountRequest{Account: alice.String(), Reference: 1}),
+		"a timeline": unary(service.GetTimeline, &apiv1.GetTimelineRequest{Id: c.trades[1].ID.String()}),
+		"a pass":     unary(service.GetPass, &apiv1.GetPassRequest{NodeKey: customer.String()}),
 	} {
 		if got := refusal(probe); !strings.HasPrefix(got, "permission_denied") {
 			t.Errorf("%s: got %.200q", name, got)
@@ -340,6 +342,8 @@ func TestAMemberReadsItsOwnBusiness(t *testing.T) {
 	WantText(t, run("tx", "--from", "rival", "--reference", "1", "ledger withdraw USD 5, exchange deposit @rival USD all"), "applied")
 	WantText(t, run("tx", "--from", "rival", "--dry-run", "ledger transfer @"+alice.String()+" USD 5"), "account @rival")
 	WantText(t, run("receipt", opened.ID.String()), "escrow open 6000")
+	WantText(t, run("trace", opened.ID.String()), "validator0", "0.0 ms", "on its way", fmt.Sprint("has its receipt, of height ", opened.Height))
+	typescripttest.Concludes(t, `^\[\{"validator":"validator0","steps":\[\{"kind":"received".*"kind":"settled"`, c.Genesis, 0, typescripttest.Question{"asMember", "rival", "timelines", opened.ID})
 	WantText(t, run("history", "@rival"), "ledger transfer", "exchange deposit")
 	WantText(t, run("reference", "@rival", "1"), "applied")
 	WantText(t, run("status"), "live")

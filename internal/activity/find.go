@@ -46,3 +46,19 @@ func withID(txs []*format.Tx, id format.ID) *format.Tx {
 	}
 	return nil
 }
+
+// OrderedAt returns the height that ordered a receipt's transaction. For a bundle that ran, that is not in the receipt.
+func (x *Index) OrderedAt(r format.Receipt) (format.Height, error) {
+	if r.Part != format.NodePart {
+		return r.Ordered, nil
+	}
+	results, err := x.history.Results(r.Height, r.Part)
+	if err != nil {
+		return 0, err
+	}
+	transcript, err := x.bundlesRunAt(r.Height)
+	if entry := r.Index - (len(results[0].List) - len(transcript)); entry >= 0 && err == nil {
+		return transcript[entry].Ordered, nil
+	}
+	return r.Ordered, err
+}

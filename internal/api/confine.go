@@ -70,6 +70,7 @@ var rules = map[string]rule{
 	apiv1connect.NodeServiceSubmitStreamProcedure: {},
 
 	apiv1connect.NodeServiceGetReceiptsProcedure: {reply: onReply(confinement.withholdFates)},
+	apiv1connect.NodeServiceGetTimelineProcedure: {reply: onReply(confinement.checkTimeline)},
 	apiv1connect.NodeServiceDryRunProcedure:      {request: onRequest(confinement.checkDryRun), reply: onReply(confinement.withholdWrites)},
 	apiv1connect.NodeServiceQueryProcedure:       {request: onRequest(confinement.checkQuery), reply: onReply(confinement.checkAnswer)},
 	apiv1connect.NodeServiceGetHistoryProcedure:  {request: onRequest(confinement.checkHistory), reply: onReply(confinement.checkPayment)},
@@ -244,7 +245,7 @@ func (c confinement) checkPayment(r *apiv1.GetHistoryRequest, reply *apiv1.GetHi
 	return nil
 }
 
-// idOf reads an ID that a handler has written.
+// idOf reads an ID that a handler has written or checked.
 func idOf(text string) (id format.ID) {
 	_ = id.UnmarshalText([]byte(text))
 	return id
@@ -389,6 +390,14 @@ func (c confinement) checkFate(id format.ID, ifUnrun error) error {
 		return ifUnrun
 	case !c.HasTransaction(tx, receipt):
 		return errOthersFate
+	}
+	return nil
+}
+
+// checkTimeline allows one that has no receipt yet, since nothing tells whose that is, and it shows only what its ID's holder could time itself.
+func (c confinement) checkTimeline(r *apiv1.GetTimelineRequest, _ *apiv1.GetTimelineResponse) error {
+	if err := c.checkFate(idOf(r.GetId()), nil); !errors.Is(err, errNotFinal) {
+		return err
 	}
 	return nil
 }

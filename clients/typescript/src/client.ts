@@ -7,11 +7,11 @@ import { decodeOutputs, nodePart, type Outcome, type Output } from "./format/res
 import { hasUsed } from "./format/row.js";
 import { assemble, type Body, decodeTransaction, doTheSame, encodeBody, expiryOf, type Leg, leg, maxKeyBytes, maxLegs, memoBytes, type SignedTransaction } from "./format/transaction.js";
 import type { Address } from "./format/values.js";
-import { Outcome_Status } from "./gen/megablock/api/v1/api_pb.js";
+import { Outcome_Status, Step_Kind } from "./gen/megablock/api/v1/api_pb.js";
 import { callMs, Chain } from "./net/chain.js";
 import { type Fate, Fates } from "./net/fates.js";
 import { completePage, findAbsence, findNewest, type Page, type Paging, readPage } from "./net/histories.js";
-import type { Access, Endpoint, Node } from "./net/node.js";
+import { type Access, type Endpoint, explain, type Node } from "./net/node.js";
 import { findPayment, type Payment } from "./net/payments.js";
 import { type Hearsay, leads, poll } from "./net/poll.js";
 import { revoke } from "./net/revoke.js";
@@ -27,6 +27,12 @@ import { belongs, type Entry, hasReference, isLegsRejection, placeOf, type Subje
 import { type Megablock, Pages, verifyOrdered } from "./verify/megablock.js";
 import { verifyRead } from "./verify/state.js";
 import { type Receipt, Verifier } from "./verify/verifier.js";
+
+/** One node's account of a transaction. A step's `kind` is `received`, `admitted`, `slow_height`, `ordered` or `settled`, and its time is in Unix milliseconds. */
+export interface Timeline {
+  validator: string;
+  steps: { kind: string; timeMs: number; height: number; text: string }[];
+}
 
 /** A purse has room for so many obligations. */
 const maxOrders = 8;
@@ -343,6 +349,18 @@ export class Client {
       if (fate === "undecided") throw new Unanswered("too few nodes agree on the transaction's fate");
       return fate;
     }, limits);
+  }
+
+  /** Asks every endpoint where a recent transaction's time went. Each answer is one node's word, by its own clock. It leaves out those that have none. */
+  async timelines(id: string, { timeoutMs = callMs, signal }: Limits = {}): Promise<Timeline[]> {
+    const request = { id: hex(unhex(id.trim(), 32)) };
+    const answers = await Promise.allSettled(this.#chain.router.nodes.map((node) => node.api.getTimeline(request, { timeoutMs, signal })));
+    const replies = answers.flatMap((answer) => (answer.status === "fulfilled" ? [answer.value] : []));
+    if (replies.length === 0) throw explain((answers[0] as PromiseRejectedResult).reason);
+    return replies.filter(({ steps }) => steps.length > 0).map(({ validator, steps }) => ({
+      validator,
+      steps: steps.map(({ kind, timeUnixUs, height, text }) => ({ kind: (Step_Kind[kind] ?? "").toLowerCase(), timeMs: Number(timeUnixUs) / 1000, height: Number(height), text })),
+    }));
   }
 
   /** Reads a key, and verifies its value or its absence. */

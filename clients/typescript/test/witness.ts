@@ -71,6 +71,7 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
   expiriesKeepUp: (application: string, c: Client = client()) => grows(() => expiry(c, application)),
   roots: (height?: number, timeoutMs: number = patient.timeoutMs, urls?: string[]) => (clientOf(urls) ?? client()).roots({ height, timeoutMs }),
   receipt: (id: string, timeoutMs?: number) => client().receipt(id, { timeoutMs }),
+  timelines: (id: string) => client().timelines(id),
   megablock: (height: number) => client().megablock({ height }),
   settled: async (height: number) => (await client().megablock({ height, timeoutMs: 1_200_000 })).settled.length,
   send: (transaction: string, timeoutMs?: number) => client().send(bytes(transaction), { timeoutMs }),

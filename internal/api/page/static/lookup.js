@@ -5,6 +5,7 @@ import {accountLink, byId, card, fill, heightLink, html, number, plural, readabl
 import {compose} from './compose.js';
 import {holdingKeys, withoutUnknownAssets} from './holdings.js';
 import {accepts} from './label.js';
+import * as node from './node.js';
 import {call, get, persist} from './persist.js';
 import {transactions} from './figures.js';
 import {quorum, signers} from './signers.js';
@@ -133,7 +134,15 @@ async function transaction(id) {
   const showCharge = (credit, showsRows) => credit === undefined ||
     fill(about.querySelector('.charge'), `${number(credit)} credit`, !showsRows && ', and the price of a row if the account had none yet');
   show(t);
-  return [card(heading, about, verifyTransaction(t, network, showCharge, show)), t.legs && card(legs)];
+  return [card(heading, about, verifyTransaction(t, network, showCharge, show)), t.legs && card(legs), await timeline(t.id)];
+}
+
+// timeline shows where a transaction's time went, if it was submitted to this node and that still remembers.
+async function timeline(id) {
+  const {steps} = await node.call('GetTimeline', {id}).catch(() => ({}));
+  if (steps?.[0].kind !== 'KIND_RECEIVED') return undefined;
+  const since = step => ((step.timeUnixUs - steps[0].timeUnixUs) / 1000).toFixed(1);
+  return card(html('h2', 'Where its time went, by this node’s word'), steps.map(step => html('p', html('span.quiet', `${since(step)} ms `), step.text)));
 }
 
 // ABCI takes nothing back from a transaction that has run.

@@ -149,6 +149,69 @@ func (Fate_State) EnumDescriptor() ([]byte, []int) {
 	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{1, 0}
 }
 
+type Step_Kind int32
+
+const (
+	Step_KIND_UNSPECIFIED Step_Kind = 0
+	// The node began to check it. Only a node that has admitted it has this step.
+	Step_KIND_RECEIVED Step_Kind = 1
+	// It passed the checks, and went on to the other validators.
+	Step_KIND_ADMITTED Step_Kind = 2
+	// A height that it waited for was decided in a later round than the first.
+	Step_KIND_SLOW_HEIGHT Step_Kind = 3
+	// The node had the height that ordered it.
+	Step_KIND_ORDERED Step_Kind = 4
+	// The node had its receipt.
+	Step_KIND_SETTLED Step_Kind = 5
+)
+
+// Enum value maps for Step_Kind.
+var (
+	Step_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_RECEIVED",
+		2: "KIND_ADMITTED",
+		3: "KIND_SLOW_HEIGHT",
+		4: "KIND_ORDERED",
+		5: "KIND_SETTLED",
+	}
+	Step_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_RECEIVED":    1,
+		"KIND_ADMITTED":    2,
+		"KIND_SLOW_HEIGHT": 3,
+		"KIND_ORDERED":     4,
+		"KIND_SETTLED":     5,
+	}
+)
+
+func (x Step_Kind) Enum() *Step_Kind {
+	p := new(Step_Kind)
+	*p = x
+	return p
+}
+
+func (x Step_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Step_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_megablock_api_v1_api_proto_enumTypes[2].Descriptor()
+}
+
+func (Step_Kind) Type() protoreflect.EnumType {
+	return &file_megablock_api_v1_api_proto_enumTypes[2]
+}
+
+func (x Step_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Step_Kind.Descriptor instead.
+func (Step_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{15, 0}
+}
+
 // An Outcome is how a transaction ended.
 type Outcome struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1055,6 +1118,184 @@ func (x *GetReceiptsResponse) GetLapseSignature() []byte {
 	return nil
 }
 
+type GetTimelineRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTimelineRequest) Reset() {
+	*x = GetTimelineRequest{}
+	mi := &file_megablock_api_v1_api_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTimelineRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTimelineRequest) ProtoMessage() {}
+
+func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_api_v1_api_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTimelineRequest.ProtoReflect.Descriptor instead.
+func (*GetTimelineRequest) Descriptor() ([]byte, []int) {
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetTimelineRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+// GetTimelineResponse is this node's word, by its own clock.
+type GetTimelineResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The validator's name; empty for a follower.
+	Validator string `protobuf:"bytes,2,opt,name=validator,proto3" json:"validator,omitempty"`
+	// Those that the node remembers, in the order of time.
+	Steps         []*Step `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTimelineResponse) Reset() {
+	*x = GetTimelineResponse{}
+	mi := &file_megablock_api_v1_api_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTimelineResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTimelineResponse) ProtoMessage() {}
+
+func (x *GetTimelineResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_api_v1_api_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTimelineResponse.ProtoReflect.Descriptor instead.
+func (*GetTimelineResponse) Descriptor() ([]byte, []int) {
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetTimelineResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetTimelineResponse) GetValidator() string {
+	if x != nil {
+		return x.Validator
+	}
+	return ""
+}
+
+func (x *GetTimelineResponse) GetSteps() []*Step {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+// A Step is something that happened to a transaction on one node.
+type Step struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Kind       Step_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=megablock.api.v1.Step_Kind" json:"kind,omitempty"`
+	TimeUnixUs int64                  `protobuf:"varint,2,opt,name=time_unix_us,json=timeUnixUs,proto3" json:"time_unix_us,omitempty"`
+	// The height that the step is about, or else the node's at the time.
+	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	// For people.
+	Text          string `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Step) Reset() {
+	*x = Step{}
+	mi := &file_megablock_api_v1_api_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Step) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Step) ProtoMessage() {}
+
+func (x *Step) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_api_v1_api_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Step.ProtoReflect.Descriptor instead.
+func (*Step) Descriptor() ([]byte, []int) {
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Step) GetKind() Step_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Step_KIND_UNSPECIFIED
+}
+
+func (x *Step) GetTimeUnixUs() int64 {
+	if x != nil {
+		return x.TimeUnixUs
+	}
+	return 0
+}
+
+func (x *Step) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Step) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
 type DryRunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A canonical transaction.
@@ -1066,7 +1307,7 @@ type DryRunRequest struct {
 
 func (x *DryRunRequest) Reset() {
 	*x = DryRunRequest{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[13]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1319,7 @@ func (x *DryRunRequest) String() string {
 func (*DryRunRequest) ProtoMessage() {}
 
 func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[13]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1332,7 @@ func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunRequest.ProtoReflect.Descriptor instead.
 func (*DryRunRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DryRunRequest) GetTransaction() []byte {
@@ -1121,7 +1362,7 @@ type DryRunResponse struct {
 
 func (x *DryRunResponse) Reset() {
 	*x = DryRunResponse{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[14]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1374,7 @@ func (x *DryRunResponse) String() string {
 func (*DryRunResponse) ProtoMessage() {}
 
 func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[14]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1387,7 @@ func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunResponse.ProtoReflect.Descriptor instead.
 func (*DryRunResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DryRunResponse) GetHeight() uint64 {
@@ -1188,7 +1429,7 @@ type LegTrace struct {
 
 func (x *LegTrace) Reset() {
 	*x = LegTrace{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[15]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1441,7 @@ func (x *LegTrace) String() string {
 func (*LegTrace) ProtoMessage() {}
 
 func (x *LegTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[15]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1454,7 @@ func (x *LegTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegTrace.ProtoReflect.Descriptor instead.
 func (*LegTrace) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LegTrace) GetApplication() string {
@@ -1269,7 +1510,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[16]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1522,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[16]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1535,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Write) GetKey() []byte {
@@ -1335,7 +1576,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[17]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1588,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[17]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1601,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *QueryRequest) GetApplication() string {
@@ -1491,7 +1732,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[18]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1744,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[18]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1757,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -1575,7 +1816,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[19]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1828,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[19]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1841,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Read) GetKey() []byte {
@@ -1639,7 +1880,7 @@ type GetRootsRequest struct {
 
 func (x *GetRootsRequest) Reset() {
 	*x = GetRootsRequest{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[20]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1892,7 @@ func (x *GetRootsRequest) String() string {
 func (*GetRootsRequest) ProtoMessage() {}
 
 func (x *GetRootsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[20]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1905,7 @@ func (x *GetRootsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRootsRequest.ProtoReflect.Descriptor instead.
 func (*GetRootsRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetRootsRequest) GetHeight() uint64 {
@@ -1709,7 +1950,7 @@ type GetRootsResponse struct {
 
 func (x *GetRootsResponse) Reset() {
 	*x = GetRootsResponse{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[21]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1962,7 @@ func (x *GetRootsResponse) String() string {
 func (*GetRootsResponse) ProtoMessage() {}
 
 func (x *GetRootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[21]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1975,7 @@ func (x *GetRootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRootsResponse.ProtoReflect.Descriptor instead.
 func (*GetRootsResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetRootsResponse) GetHeight() uint64 {
@@ -1784,7 +2025,7 @@ type PartRoots struct {
 
 func (x *PartRoots) Reset() {
 	*x = PartRoots{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[22]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +2037,7 @@ func (x *PartRoots) String() string {
 func (*PartRoots) ProtoMessage() {}
 
 func (x *PartRoots) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[22]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +2050,7 @@ func (x *PartRoots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRoots.ProtoReflect.Descriptor instead.
 func (*PartRoots) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PartRoots) GetApplication() string {
@@ -1852,7 +2093,7 @@ type GetMegablockRequest struct {
 
 func (x *GetMegablockRequest) Reset() {
 	*x = GetMegablockRequest{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[23]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +2105,7 @@ func (x *GetMegablockRequest) String() string {
 func (*GetMegablockRequest) ProtoMessage() {}
 
 func (x *GetMegablockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[23]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +2118,7 @@ func (x *GetMegablockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMegablockRequest.ProtoReflect.Descriptor instead.
 func (*GetMegablockRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetMegablockRequest) GetHeight() uint64 {
@@ -1932,7 +2173,7 @@ type GetMegablockResponse struct {
 
 func (x *GetMegablockResponse) Reset() {
 	*x = GetMegablockResponse{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[24]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2185,7 @@ func (x *GetMegablockResponse) String() string {
 func (*GetMegablockResponse) ProtoMessage() {}
 
 func (x *GetMegablockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[24]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2198,7 @@ func (x *GetMegablockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMegablockResponse.ProtoReflect.Descriptor instead.
 func (*GetMegablockResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetMegablockResponse) GetHeight() uint64 {
@@ -1989,7 +2230,7 @@ type StreamMegablocksRequest struct {
 
 func (x *StreamMegablocksRequest) Reset() {
 	*x = StreamMegablocksRequest{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[25]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2242,7 @@ func (x *StreamMegablocksRequest) String() string {
 func (*StreamMegablocksRequest) ProtoMessage() {}
 
 func (x *StreamMegablocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[25]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2255,7 @@ func (x *StreamMegablocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamMegablocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamMegablocksRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StreamMegablocksRequest) GetFromHeight() uint64 {
@@ -2055,7 +2296,7 @@ type StreamMegablocksResponse struct {
 
 func (x *StreamMegablocksResponse) Reset() {
 	*x = StreamMegablocksResponse{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[26]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2308,7 @@ func (x *StreamMegablocksResponse) String() string {
 func (*StreamMegablocksResponse) ProtoMessage() {}
 
 func (x *StreamMegablocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[26]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2321,7 @@ func (x *StreamMegablocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamMegablocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamMegablocksResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StreamMegablocksResponse) GetHeight() uint64 {
@@ -2118,7 +2359,7 @@ type Megablock struct {
 
 func (x *Megablock) Reset() {
 	*x = Megablock{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[27]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2371,7 @@ func (x *Megablock) String() string {
 func (*Megablock) ProtoMessage() {}
 
 func (x *Megablock) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[27]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2384,7 @@ func (x *Megablock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Megablock.ProtoReflect.Descriptor instead.
 func (*Megablock) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Megablock) GetCertificate() []byte {
@@ -2195,7 +2436,7 @@ type SubBlock struct {
 
 func (x *SubBlock) Reset() {
 	*x = SubBlock{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[28]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2448,7 @@ func (x *SubBlock) String() string {
 func (*SubBlock) ProtoMessage() {}
 
 func (x *SubBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[28]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2461,7 @@ func (x *SubBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubBlock.ProtoReflect.Descriptor instead.
 func (*SubBlock) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SubBlock) GetApplication() string {
@@ -2257,7 +2498,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[29]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2510,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[29]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2523,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Segment) GetHeight() uint64 {
@@ -2333,7 +2574,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[30]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2586,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[30]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2599,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetHistoryRequest) GetAccount() string {
@@ -2449,7 +2690,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[31]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2702,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[31]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2715,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetHistoryResponse) GetHeight() uint64 {
@@ -2533,7 +2774,7 @@ type HistoryEntry struct {
 
 func (x *HistoryEntry) Reset() {
 	*x = HistoryEntry{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[32]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2786,7 @@ func (x *HistoryEntry) String() string {
 func (*HistoryEntry) ProtoMessage() {}
 
 func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[32]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2799,7 @@ func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
 func (*HistoryEntry) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HistoryEntry) GetId() string {
@@ -2603,7 +2844,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[33]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2856,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[33]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2869,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WatchRequest) GetAccounts() []byte {
@@ -2670,7 +2911,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[34]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2923,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[34]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2936,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WatchResponse) GetHeight() uint64 {
@@ -2745,7 +2986,7 @@ type GetPassRequest struct {
 
 func (x *GetPassRequest) Reset() {
 	*x = GetPassRequest{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[35]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2998,7 @@ func (x *GetPassRequest) String() string {
 func (*GetPassRequest) ProtoMessage() {}
 
 func (x *GetPassRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[35]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +3011,7 @@ func (x *GetPassRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPassRequest.ProtoReflect.Descriptor instead.
 func (*GetPassRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetPassRequest) GetNodeKey() string {
@@ -2797,7 +3038,7 @@ type GetPassResponse struct {
 
 func (x *GetPassResponse) Reset() {
 	*x = GetPassResponse{}
-	mi := &file_megablock_api_v1_api_proto_msgTypes[36]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +3050,7 @@ func (x *GetPassResponse) String() string {
 func (*GetPassResponse) ProtoMessage() {}
 
 func (x *GetPassResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_api_proto_msgTypes[36]
+	mi := &file_megablock_api_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +3063,7 @@ func (x *GetPassResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPassResponse.ProtoReflect.Descriptor instead.
 func (*GetPassResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetPassResponse) GetPass() []byte {
@@ -2913,7 +3154,26 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12,\n" +
 	"\x05fates\x18\x02 \x03(\v2\x16.megablock.api.v1.FateR\x05fates\x12A\n" +
 	"\fcertificates\x18\x03 \x03(\v2\x1d.megablock.api.v1.CertificateR\fcertificates\x12'\n" +
-	"\x0flapse_signature\x18\x04 \x01(\fR\x0elapseSignature\"P\n" +
+	"\x0flapse_signature\x18\x04 \x01(\fR\x0elapseSignature\"$\n" +
+	"\x12GetTimelineRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"y\n" +
+	"\x13GetTimelineResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1c\n" +
+	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12,\n" +
+	"\x05steps\x18\x03 \x03(\v2\x16.megablock.api.v1.StepR\x05steps\"\x83\x02\n" +
+	"\x04Step\x12/\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1b.megablock.api.v1.Step.KindR\x04kind\x12 \n" +
+	"\ftime_unix_us\x18\x02 \x01(\x03R\n" +
+	"timeUnixUs\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04text\x18\x04 \x01(\tR\x04text\"|\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rKIND_RECEIVED\x10\x01\x12\x11\n" +
+	"\rKIND_ADMITTED\x10\x02\x12\x14\n" +
+	"\x10KIND_SLOW_HEIGHT\x10\x03\x12\x10\n" +
+	"\fKIND_ORDERED\x10\x04\x12\x10\n" +
+	"\fKIND_SETTLED\x10\x05\"P\n" +
 	"\rDryRunRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\fR\vtransaction\x12\x1d\n" +
 	"\n" +
@@ -3057,11 +3317,12 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\bnode_key\x18\x01 \x01(\tR\anodeKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"%\n" +
 	"\x0fGetPassResponse\x12\x12\n" +
-	"\x04pass\x18\x01 \x01(\fR\x04pass2\x95\f\n" +
+	"\x04pass\x18\x01 \x01(\fR\x04pass2\xf6\f\n" +
 	"\vNodeService\x12P\n" +
 	"\x06Submit\x12\x1f.megablock.api.v1.SubmitRequest\x1a .megablock.api.v1.SubmitResponse\"\x03\x90\x02\x02\x12a\n" +
 	"\fSubmitStream\x12%.megablock.api.v1.SubmitStreamRequest\x1a&.megablock.api.v1.SubmitStreamResponse(\x010\x01\x12_\n" +
-	"\vGetReceipts\x12$.megablock.api.v1.GetReceiptsRequest\x1a%.megablock.api.v1.GetReceiptsResponse\"\x03\x90\x02\x01\x12P\n" +
+	"\vGetReceipts\x12$.megablock.api.v1.GetReceiptsRequest\x1a%.megablock.api.v1.GetReceiptsResponse\"\x03\x90\x02\x01\x12_\n" +
+	"\vGetTimeline\x12$.megablock.api.v1.GetTimelineRequest\x1a%.megablock.api.v1.GetTimelineResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\x06DryRun\x12\x1f.megablock.api.v1.DryRunRequest\x1a .megablock.api.v1.DryRunResponse\"\x03\x90\x02\x01\x12M\n" +
 	"\x05Query\x12\x1e.megablock.api.v1.QueryRequest\x1a\x1f.megablock.api.v1.QueryResponse\"\x03\x90\x02\x01\x12Y\n" +
 	"\tGetSchema\x12\".megablock.api.v1.GetSchemaRequest\x1a#.megablock.api.v1.GetSchemaResponse\"\x03\x90\x02\x01\x12V\n" +
@@ -3091,135 +3352,143 @@ func file_megablock_api_v1_api_proto_rawDescGZIP() []byte {
 	return file_megablock_api_v1_api_proto_rawDescData
 }
 
-var file_megablock_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_megablock_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_megablock_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_megablock_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_megablock_api_v1_api_proto_goTypes = []any{
 	(Outcome_Status)(0),              // 0: megablock.api.v1.Outcome.Status
 	(Fate_State)(0),                  // 1: megablock.api.v1.Fate.State
-	(*Outcome)(nil),                  // 2: megablock.api.v1.Outcome
-	(*Fate)(nil),                     // 3: megablock.api.v1.Fate
-	(*Receipt)(nil),                  // 4: megablock.api.v1.Receipt
-	(*Certificate)(nil),              // 5: megablock.api.v1.Certificate
-	(*Proof)(nil),                    // 6: megablock.api.v1.Proof
-	(*SubmitRequest)(nil),            // 7: megablock.api.v1.SubmitRequest
-	(*SubmitResponse)(nil),           // 8: megablock.api.v1.SubmitResponse
-	(*SubmitStreamRequest)(nil),      // 9: megablock.api.v1.SubmitStreamRequest
-	(*SubmitStreamResponse)(nil),     // 10: megablock.api.v1.SubmitStreamResponse
-	(*Refusal)(nil),                  // 11: megablock.api.v1.Refusal
-	(*Settlement)(nil),               // 12: megablock.api.v1.Settlement
-	(*GetReceiptsRequest)(nil),       // 13: megablock.api.v1.GetReceiptsRequest
-	(*GetReceiptsResponse)(nil),      // 14: megablock.api.v1.GetReceiptsResponse
-	(*DryRunRequest)(nil),            // 15: megablock.api.v1.DryRunRequest
-	(*DryRunResponse)(nil),           // 16: megablock.api.v1.DryRunResponse
-	(*LegTrace)(nil),                 // 17: megablock.api.v1.LegTrace
-	(*Write)(nil),                    // 18: megablock.api.v1.Write
-	(*QueryRequest)(nil),             // 19: megablock.api.v1.QueryRequest
-	(*QueryResponse)(nil),            // 20: megablock.api.v1.QueryResponse
-	(*Read)(nil),                     // 21: megablock.api.v1.Read
-	(*GetRootsRequest)(nil),          // 22: megablock.api.v1.GetRootsRequest
-	(*GetRootsResponse)(nil),         // 23: megablock.api.v1.GetRootsResponse
-	(*PartRoots)(nil),                // 24: megablock.api.v1.PartRoots
-	(*GetMegablockRequest)(nil),      // 25: megablock.api.v1.GetMegablockRequest
-	(*GetMegablockResponse)(nil),     // 26: megablock.api.v1.GetMegablockResponse
-	(*StreamMegablocksRequest)(nil),  // 27: megablock.api.v1.StreamMegablocksRequest
-	(*StreamMegablocksResponse)(nil), // 28: megablock.api.v1.StreamMegablocksResponse
-	(*Megablock)(nil),                // 29: megablock.api.v1.Megablock
-	(*SubBlock)(nil),                 // 30: megablock.api.v1.SubBlock
-	(*Segment)(nil),                  // 31: megablock.api.v1.Segment
-	(*GetHistoryRequest)(nil),        // 32: megablock.api.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),       // 33: megablock.api.v1.GetHistoryResponse
-	(*HistoryEntry)(nil),             // 34: megablock.api.v1.HistoryEntry
-	(*WatchRequest)(nil),             // 35: megablock.api.v1.WatchRequest
-	(*WatchResponse)(nil),            // 36: megablock.api.v1.WatchResponse
-	(*GetPassRequest)(nil),           // 37: megablock.api.v1.GetPassRequest
-	(*GetPassResponse)(nil),          // 38: megablock.api.v1.GetPassResponse
-	(*Error)(nil),                    // 39: megablock.api.v1.Error
-	(*Field)(nil),                    // 40: megablock.api.v1.Field
-	(*GetSchemaRequest)(nil),         // 41: megablock.api.v1.GetSchemaRequest
-	(*GetLinksRequest)(nil),          // 42: megablock.api.v1.GetLinksRequest
-	(*GetHeightProofRequest)(nil),    // 43: megablock.api.v1.GetHeightProofRequest
-	(*GetAccountRequest)(nil),        // 44: megablock.api.v1.GetAccountRequest
-	(*GetVotesRequest)(nil),          // 45: megablock.api.v1.GetVotesRequest
-	(*GetStatusRequest)(nil),         // 46: megablock.api.v1.GetStatusRequest
-	(*GetSchemaResponse)(nil),        // 47: megablock.api.v1.GetSchemaResponse
-	(*GetLinksResponse)(nil),         // 48: megablock.api.v1.GetLinksResponse
-	(*GetHeightProofResponse)(nil),   // 49: megablock.api.v1.GetHeightProofResponse
-	(*GetAccountResponse)(nil),       // 50: megablock.api.v1.GetAccountResponse
-	(*GetVotesResponse)(nil),         // 51: megablock.api.v1.GetVotesResponse
-	(*GetStatusResponse)(nil),        // 52: megablock.api.v1.GetStatusResponse
+	(Step_Kind)(0),                   // 2: megablock.api.v1.Step.Kind
+	(*Outcome)(nil),                  // 3: megablock.api.v1.Outcome
+	(*Fate)(nil),                     // 4: megablock.api.v1.Fate
+	(*Receipt)(nil),                  // 5: megablock.api.v1.Receipt
+	(*Certificate)(nil),              // 6: megablock.api.v1.Certificate
+	(*Proof)(nil),                    // 7: megablock.api.v1.Proof
+	(*SubmitRequest)(nil),            // 8: megablock.api.v1.SubmitRequest
+	(*SubmitResponse)(nil),           // 9: megablock.api.v1.SubmitResponse
+	(*SubmitStreamRequest)(nil),      // 10: megablock.api.v1.SubmitStreamRequest
+	(*SubmitStreamResponse)(nil),     // 11: megablock.api.v1.SubmitStreamResponse
+	(*Refusal)(nil),                  // 12: megablock.api.v1.Refusal
+	(*Settlement)(nil),               // 13: megablock.api.v1.Settlement
+	(*GetReceiptsRequest)(nil),       // 14: megablock.api.v1.GetReceiptsRequest
+	(*GetReceiptsResponse)(nil),      // 15: megablock.api.v1.GetReceiptsResponse
+	(*GetTimelineRequest)(nil),       // 16: megablock.api.v1.GetTimelineRequest
+	(*GetTimelineResponse)(nil),      // 17: megablock.api.v1.GetTimelineResponse
+	(*Step)(nil),                     // 18: megablock.api.v1.Step
+	(*DryRunRequest)(nil),            // 19: megablock.api.v1.DryRunRequest
+	(*DryRunResponse)(nil),           // 20: megablock.api.v1.DryRunResponse
+	(*LegTrace)(nil),                 // 21: megablock.api.v1.LegTrace
+	(*Write)(nil),                    // 22: megablock.api.v1.Write
+	(*QueryRequest)(nil),             // 23: megablock.api.v1.QueryRequest
+	(*QueryResponse)(nil),            // 24: megablock.api.v1.QueryResponse
+	(*Read)(nil),                     // 25: megablock.api.v1.Read
+	(*GetRootsRequest)(nil),          // 26: megablock.api.v1.GetRootsRequest
+	(*GetRootsResponse)(nil),         // 27: megablock.api.v1.GetRootsResponse
+	(*PartRoots)(nil),                // 28: megablock.api.v1.PartRoots
+	(*GetMegablockRequest)(nil),      // 29: megablock.api.v1.GetMegablockRequest
+	(*GetMegablockResponse)(nil),     // 30: megablock.api.v1.GetMegablockResponse
+	(*StreamMegablocksRequest)(nil),  // 31: megablock.api.v1.StreamMegablocksRequest
+	(*StreamMegablocksResponse)(nil), // 32: megablock.api.v1.StreamMegablocksResponse
+	(*Megablock)(nil),                // 33: megablock.api.v1.Megablock
+	(*SubBlock)(nil),                 // 34: megablock.api.v1.SubBlock
+	(*Segment)(nil),                  // 35: megablock.api.v1.Segment
+	(*GetHistoryRequest)(nil),        // 36: megablock.api.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),       // 37: megablock.api.v1.GetHistoryResponse
+	(*HistoryEntry)(nil),             // 38: megablock.api.v1.HistoryEntry
+	(*WatchRequest)(nil),             // 39: megablock.api.v1.WatchRequest
+	(*WatchResponse)(nil),            // 40: megablock.api.v1.WatchResponse
+	(*GetPassRequest)(nil),           // 41: megablock.api.v1.GetPassRequest
+	(*GetPassResponse)(nil),          // 42: megablock.api.v1.GetPassResponse
+	(*Error)(nil),                    // 43: megablock.api.v1.Error
+	(*Field)(nil),                    // 44: megablock.api.v1.Field
+	(*GetSchemaRequest)(nil),         // 45: megablock.api.v1.GetSchemaRequest
+	(*GetLinksRequest)(nil),          // 46: megablock.api.v1.GetLinksRequest
+	(*GetHeightProofRequest)(nil),    // 47: megablock.api.v1.GetHeightProofRequest
+	(*GetAccountRequest)(nil),        // 48: megablock.api.v1.GetAccountRequest
+	(*GetVotesRequest)(nil),          // 49: megablock.api.v1.GetVotesRequest
+	(*GetStatusRequest)(nil),         // 50: megablock.api.v1.GetStatusRequest
+	(*GetSchemaResponse)(nil),        // 51: megablock.api.v1.GetSchemaResponse
+	(*GetLinksResponse)(nil),         // 52: megablock.api.v1.GetLinksResponse
+	(*GetHeightProofResponse)(nil),   // 53: megablock.api.v1.GetHeightProofResponse
+	(*GetAccountResponse)(nil),       // 54: megablock.api.v1.GetAccountResponse
+	(*GetVotesResponse)(nil),         // 55: megablock.api.v1.GetVotesResponse
+	(*GetStatusResponse)(nil),        // 56: megablock.api.v1.GetStatusResponse
 }
 var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	0,  // 0: megablock.api.v1.Outcome.status:type_name -> megablock.api.v1.Outcome.Status
 	1,  // 1: megablock.api.v1.Fate.state:type_name -> megablock.api.v1.Fate.State
-	4,  // 2: megablock.api.v1.Fate.receipt:type_name -> megablock.api.v1.Receipt
-	2,  // 3: megablock.api.v1.Receipt.outcome:type_name -> megablock.api.v1.Outcome
-	6,  // 4: megablock.api.v1.SubmitRequest.proof:type_name -> megablock.api.v1.Proof
-	3,  // 5: megablock.api.v1.SubmitResponse.fate:type_name -> megablock.api.v1.Fate
-	5,  // 6: megablock.api.v1.SubmitResponse.certificate:type_name -> megablock.api.v1.Certificate
-	11, // 7: megablock.api.v1.SubmitStreamResponse.refusals:type_name -> megablock.api.v1.Refusal
-	12, // 8: megablock.api.v1.SubmitStreamResponse.settlements:type_name -> megablock.api.v1.Settlement
-	39, // 9: megablock.api.v1.Refusal.error:type_name -> megablock.api.v1.Error
-	6,  // 10: megablock.api.v1.GetReceiptsRequest.proof:type_name -> megablock.api.v1.Proof
-	3,  // 11: megablock.api.v1.GetReceiptsResponse.fates:type_name -> megablock.api.v1.Fate
-	5,  // 12: megablock.api.v1.GetReceiptsResponse.certificates:type_name -> megablock.api.v1.Certificate
-	2,  // 13: megablock.api.v1.DryRunResponse.outcome:type_name -> megablock.api.v1.Outcome
-	17, // 14: megablock.api.v1.DryRunResponse.legs:type_name -> megablock.api.v1.LegTrace
-	18, // 15: megablock.api.v1.LegTrace.writes:type_name -> megablock.api.v1.Write
-	6,  // 16: megablock.api.v1.QueryRequest.proof:type_name -> megablock.api.v1.Proof
-	21, // 17: megablock.api.v1.QueryResponse.reads:type_name -> megablock.api.v1.Read
-	5,  // 18: megablock.api.v1.QueryResponse.certificate:type_name -> megablock.api.v1.Certificate
-	40, // 19: megablock.api.v1.QueryResponse.fields:type_name -> megablock.api.v1.Field
-	6,  // 20: megablock.api.v1.GetRootsRequest.proof:type_name -> megablock.api.v1.Proof
-	24, // 21: megablock.api.v1.GetRootsResponse.parts:type_name -> megablock.api.v1.PartRoots
-	5,  // 22: megablock.api.v1.GetRootsResponse.certificate:type_name -> megablock.api.v1.Certificate
-	29, // 23: megablock.api.v1.GetMegablockResponse.megablock:type_name -> megablock.api.v1.Megablock
-	29, // 24: megablock.api.v1.StreamMegablocksResponse.megablock:type_name -> megablock.api.v1.Megablock
-	30, // 25: megablock.api.v1.Megablock.parts:type_name -> megablock.api.v1.SubBlock
-	31, // 26: megablock.api.v1.SubBlock.segments:type_name -> megablock.api.v1.Segment
-	6,  // 27: megablock.api.v1.GetHistoryRequest.proof:type_name -> megablock.api.v1.Proof
-	34, // 28: megablock.api.v1.GetHistoryResponse.entries:type_name -> megablock.api.v1.HistoryEntry
-	5,  // 29: megablock.api.v1.GetHistoryResponse.certificates:type_name -> megablock.api.v1.Certificate
-	4,  // 30: megablock.api.v1.HistoryEntry.receipt:type_name -> megablock.api.v1.Receipt
-	34, // 31: megablock.api.v1.WatchResponse.entries:type_name -> megablock.api.v1.HistoryEntry
-	7,  // 32: megablock.api.v1.NodeService.Submit:input_type -> megablock.api.v1.SubmitRequest
-	9,  // 33: megablock.api.v1.NodeService.SubmitStream:input_type -> megablock.api.v1.SubmitStreamRequest
-	13, // 34: megablock.api.v1.NodeService.GetReceipts:input_type -> megablock.api.v1.GetReceiptsRequest
-	15, // 35: megablock.api.v1.NodeService.DryRun:input_type -> megablock.api.v1.DryRunRequest
-	19, // 36: megablock.api.v1.NodeService.Query:input_type -> megablock.api.v1.QueryRequest
-	41, // 37: megablock.api.v1.NodeService.GetSchema:input_type -> megablock.api.v1.GetSchemaRequest
-	22, // 38: megablock.api.v1.NodeService.GetRoots:input_type -> megablock.api.v1.GetRootsRequest
-	25, // 39: megablock.api.v1.NodeService.GetMegablock:input_type -> megablock.api.v1.GetMegablockRequest
-	27, // 40: megablock.api.v1.NodeService.StreamMegablocks:input_type -> megablock.api.v1.StreamMegablocksRequest
-	32, // 41: megablock.api.v1.NodeService.GetHistory:input_type -> megablock.api.v1.GetHistoryRequest
-	35, // 42: megablock.api.v1.NodeService.Watch:input_type -> megablock.api.v1.WatchRequest
-	42, // 43: megablock.api.v1.NodeService.GetLinks:input_type -> megablock.api.v1.GetLinksRequest
-	43, // 44: megablock.api.v1.NodeService.GetHeightProof:input_type -> megablock.api.v1.GetHeightProofRequest
-	44, // 45: megablock.api.v1.NodeService.GetAccount:input_type -> megablock.api.v1.GetAccountRequest
-	45, // 46: megablock.api.v1.NodeService.GetVotes:input_type -> megablock.api.v1.GetVotesRequest
-	37, // 47: megablock.api.v1.NodeService.GetPass:input_type -> megablock.api.v1.GetPassRequest
-	46, // 48: megablock.api.v1.NodeService.GetStatus:input_type -> megablock.api.v1.GetStatusRequest
-	8,  // 49: megablock.api.v1.NodeService.Submit:output_type -> megablock.api.v1.SubmitResponse
-	10, // 50: megablock.api.v1.NodeService.SubmitStream:output_type -> megablock.api.v1.SubmitStreamResponse
-	14, // 51: megablock.api.v1.NodeService.GetReceipts:output_type -> megablock.api.v1.GetReceiptsResponse
-	16, // 52: megablock.api.v1.NodeService.DryRun:output_type -> megablock.api.v1.DryRunResponse
-	20, // 53: megablock.api.v1.NodeService.Query:output_type -> megablock.api.v1.QueryResponse
-	47, // 54: megablock.api.v1.NodeService.GetSchema:output_type -> megablock.api.v1.GetSchemaResponse
-	23, // 55: megablock.api.v1.NodeService.GetRoots:output_type -> megablock.api.v1.GetRootsResponse
-	26, // 56: megablock.api.v1.NodeService.GetMegablock:output_type -> megablock.api.v1.GetMegablockResponse
-	28, // 57: megablock.api.v1.NodeService.StreamMegablocks:output_type -> megablock.api.v1.StreamMegablocksResponse
-	33, // 58: megablock.api.v1.NodeService.GetHistory:output_type -> megablock.api.v1.GetHistoryResponse
-	36, // 59: megablock.api.v1.NodeService.Watch:output_type -> megablock.api.v1.WatchResponse
-	48, // 60: megablock.api.v1.NodeService.GetLinks:output_type -> megablock.api.v1.GetLinksResponse
-	49, // 61: megablock.api.v1.NodeService.GetHeightProof:output_type -> megablock.api.v1.GetHeightProofResponse
-	50, // 62: megablock.api.v1.NodeService.GetAccount:output_type -> megablock.api.v1.GetAccountResponse
-	51, // 63: megablock.api.v1.NodeService.GetVotes:output_type -> megablock.api.v1.GetVotesResponse
-	38, // 64: megablock.api.v1.NodeService.GetPass:output_type -> megablock.api.v1.GetPassResponse
-	52, // 65: megablock.api.v1.NodeService.GetStatus:output_type -> megablock.api.v1.GetStatusResponse
-	49, // [49:66] is the sub-list for method output_type
-	32, // [32:49] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	5,  // 2: megablock.api.v1.Fate.receipt:type_name -> megablock.api.v1.Receipt
+	3,  // 3: megablock.api.v1.Receipt.outcome:type_name -> megablock.api.v1.Outcome
+	7,  // 4: megablock.api.v1.SubmitRequest.proof:type_name -> megablock.api.v1.Proof
+	4,  // 5: megablock.api.v1.SubmitResponse.fate:type_name -> megablock.api.v1.Fate
+	6,  // 6: megablock.api.v1.SubmitResponse.certificate:type_name -> megablock.api.v1.Certificate
+	12, // 7: megablock.api.v1.SubmitStreamResponse.refusals:type_name -> megablock.api.v1.Refusal
+	13, // 8: megablock.api.v1.SubmitStreamResponse.settlements:type_name -> megablock.api.v1.Settlement
+	43, // 9: megablock.api.v1.Refusal.error:type_name -> megablock.api.v1.Error
+	7,  // 10: megablock.api.v1.GetReceiptsRequest.proof:type_name -> megablock.api.v1.Proof
+	4,  // 11: megablock.api.v1.GetReceiptsResponse.fates:type_name -> megablock.api.v1.Fate
+	6,  // 12: megablock.api.v1.GetReceiptsResponse.certificates:type_name -> megablock.api.v1.Certificate
+	18, // 13: megablock.api.v1.GetTimelineResponse.steps:type_name -> megablock.api.v1.Step
+	2,  // 14: megablock.api.v1.Step.kind:type_name -> megablock.api.v1.Step.Kind
+	3,  // 15: megablock.api.v1.DryRunResponse.outcome:type_name -> megablock.api.v1.Outcome
+	21, // 16: megablock.api.v1.DryRunResponse.legs:type_name -> megablock.api.v1.LegTrace
+	22, // 17: megablock.api.v1.LegTrace.writes:type_name -> megablock.api.v1.Write
+	7,  // 18: megablock.api.v1.QueryRequest.proof:type_name -> megablock.api.v1.Proof
+	25, // 19: megablock.api.v1.QueryResponse.reads:type_name -> megablock.api.v1.Read
+	6,  // 20: megablock.api.v1.QueryResponse.certificate:type_name -> megablock.api.v1.Certificate
+	44, // 21: megablock.api.v1.QueryResponse.fields:type_name -> megablock.api.v1.Field
+	7,  // 22: megablock.api.v1.GetRootsRequest.proof:type_name -> megablock.api.v1.Proof
+	28, // 23: megablock.api.v1.GetRootsResponse.parts:type_name -> megablock.api.v1.PartRoots
+	6,  // 24: megablock.api.v1.GetRootsResponse.certificate:type_name -> megablock.api.v1.Certificate
+	33, // 25: megablock.api.v1.GetMegablockResponse.megablock:type_name -> megablock.api.v1.Megablock
+	33, // 26: megablock.api.v1.StreamMegablocksResponse.megablock:type_name -> megablock.api.v1.Megablock
+	34, // 27: megablock.api.v1.Megablock.parts:type_name -> megablock.api.v1.SubBlock
+	35, // 28: megablock.api.v1.SubBlock.segments:type_name -> megablock.api.v1.Segment
+	7,  // 29: megablock.api.v1.GetHistoryRequest.proof:type_name -> megablock.api.v1.Proof
+	38, // 30: megablock.api.v1.GetHistoryResponse.entries:type_name -> megablock.api.v1.HistoryEntry
+	6,  // 31: megablock.api.v1.GetHistoryResponse.certificates:type_name -> megablock.api.v1.Certificate
+	5,  // 32: megablock.api.v1.HistoryEntry.receipt:type_name -> megablock.api.v1.Receipt
+	38, // 33: megablock.api.v1.WatchResponse.entries:type_name -> megablock.api.v1.HistoryEntry
+	8,  // 34: megablock.api.v1.NodeService.Submit:input_type -> megablock.api.v1.SubmitRequest
+	10, // 35: megablock.api.v1.NodeService.SubmitStream:input_type -> megablock.api.v1.SubmitStreamRequest
+	14, // 36: megablock.api.v1.NodeService.GetReceipts:input_type -> megablock.api.v1.GetReceiptsRequest
+	16, // 37: megablock.api.v1.NodeService.GetTimeline:input_type -> megablock.api.v1.GetTimelineRequest
+	19, // 38: megablock.api.v1.NodeService.DryRun:input_type -> megablock.api.v1.DryRunRequest
+	23, // 39: megablock.api.v1.NodeService.Query:input_type -> megablock.api.v1.QueryRequest
+	45, // 40: megablock.api.v1.NodeService.GetSchema:input_type -> megablock.api.v1.GetSchemaRequest
+	26, // 41: megablock.api.v1.NodeService.GetRoots:input_type -> megablock.api.v1.GetRootsRequest
+	29, // 42: megablock.api.v1.NodeService.GetMegablock:input_type -> megablock.api.v1.GetMegablockRequest
+	31, // 43: megablock.api.v1.NodeService.StreamMegablocks:input_type -> megablock.api.v1.StreamMegablocksRequest
+	36, // 44: megablock.api.v1.NodeService.GetHistory:input_type -> megablock.api.v1.GetHistoryRequest
+	39, // 45: megablock.api.v1.NodeService.Watch:input_type -> megablock.api.v1.WatchRequest
+	46, // 46: megablock.api.v1.NodeService.GetLinks:input_type -> megablock.api.v1.GetLinksRequest
+	47, // 47: megablock.api.v1.NodeService.GetHeightProof:input_type -> megablock.api.v1.GetHeightProofRequest
+	48, // 48: megablock.api.v1.NodeService.GetAccount:input_type -> megablock.api.v1.GetAccountRequest
+	49, // 49: megablock.api.v1.NodeService.GetVotes:input_type -> megablock.api.v1.GetVotesRequest
+	41, // 50: megablock.api.v1.NodeService.GetPass:input_type -> megablock.api.v1.GetPassRequest
+	50, // 51: megablock.api.v1.NodeService.GetStatus:input_type -> megablock.api.v1.GetStatusRequest
+	9,  // 52: megablock.api.v1.NodeService.Submit:output_type -> megablock.api.v1.SubmitResponse
+	11, // 53: megablock.api.v1.NodeService.SubmitStream:output_type -> megablock.api.v1.SubmitStreamResponse
+	15, // 54: megablock.api.v1.NodeService.GetReceipts:output_type -> megablock.api.v1.GetReceiptsResponse
+	17, // 55: megablock.api.v1.NodeService.GetTimeline:output_type -> megablock.api.v1.GetTimelineResponse
+	20, // 56: megablock.api.v1.NodeService.DryRun:output_type -> megablock.api.v1.DryRunResponse
+	24, // 57: megablock.api.v1.NodeService.Query:output_type -> megablock.api.v1.QueryResponse
+	51, // 58: megablock.api.v1.NodeService.GetSchema:output_type -> megablock.api.v1.GetSchemaResponse
+	27, // 59: megablock.api.v1.NodeService.GetRoots:output_type -> megablock.api.v1.GetRootsResponse
+	30, // 60: megablock.api.v1.NodeService.GetMegablock:output_type -> megablock.api.v1.GetMegablockResponse
+	32, // 61: megablock.api.v1.NodeService.StreamMegablocks:output_type -> megablock.api.v1.StreamMegablocksResponse
+	37, // 62: megablock.api.v1.NodeService.GetHistory:output_type -> megablock.api.v1.GetHistoryResponse
+	40, // 63: megablock.api.v1.NodeService.Watch:output_type -> megablock.api.v1.WatchResponse
+	52, // 64: megablock.api.v1.NodeService.GetLinks:output_type -> megablock.api.v1.GetLinksResponse
+	53, // 65: megablock.api.v1.NodeService.GetHeightProof:output_type -> megablock.api.v1.GetHeightProofResponse
+	54, // 66: megablock.api.v1.NodeService.GetAccount:output_type -> megablock.api.v1.GetAccountResponse
+	55, // 67: megablock.api.v1.NodeService.GetVotes:output_type -> megablock.api.v1.GetVotesResponse
+	42, // 68: megablock.api.v1.NodeService.GetPass:output_type -> megablock.api.v1.GetPassResponse
+	56, // 69: megablock.api.v1.NodeService.GetStatus:output_type -> megablock.api.v1.GetStatusResponse
+	52, // [52:70] is the sub-list for method output_type
+	34, // [34:52] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_megablock_api_v1_api_proto_init() }
@@ -3231,7 +3500,7 @@ func file_megablock_api_v1_api_proto_init() {
 	file_megablock_api_v1_error_proto_init()
 	file_megablock_api_v1_schema_proto_init()
 	file_megablock_api_v1_status_proto_init()
-	file_megablock_api_v1_api_proto_msgTypes[17].OneofWrappers = []any{
+	file_megablock_api_v1_api_proto_msgTypes[20].OneofWrappers = []any{
 		(*QueryRequest_Key)(nil),
 		(*QueryRequest_Call)(nil),
 		(*QueryRequest_KeyText)(nil),
@@ -3242,8 +3511,8 @@ func file_megablock_api_v1_api_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_megablock_api_v1_api_proto_rawDesc), len(file_megablock_api_v1_api_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   37,
+			NumEnums:      3,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

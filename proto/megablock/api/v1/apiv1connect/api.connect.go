@@ -45,6 +45,8 @@ const (
 	NodeServiceSubmitStreamProcedure = "/megablock.api.v1.NodeService/SubmitStream"
 	// NodeServiceGetReceiptsProcedure is the fully-qualified name of the NodeService's GetReceipts RPC.
 	NodeServiceGetReceiptsProcedure = "/megablock.api.v1.NodeService/GetReceipts"
+	// NodeServiceGetTimelineProcedure is the fully-qualified name of the NodeService's GetTimeline RPC.
+	NodeServiceGetTimelineProcedure = "/megablock.api.v1.NodeService/GetTimeline"
 	// NodeServiceDryRunProcedure is the fully-qualified name of the NodeService's DryRun RPC.
 	NodeServiceDryRunProcedure = "/megablock.api.v1.NodeService/DryRun"
 	// NodeServiceQueryProcedure is the fully-qualified name of the NodeService's Query RPC.
@@ -89,6 +91,8 @@ type NodeServiceClient interface {
 	SubmitStream(context.Context) *connect.BidiStreamForClient[v1.SubmitStreamRequest, v1.SubmitStreamResponse]
 	// GetReceipts tells what has become of transactions.
 	GetReceipts(context.Context, *connect.Request[v1.GetReceiptsRequest]) (*connect.Response[v1.GetReceiptsResponse], error)
+	// GetTimeline tells where a recent transaction's time went on this node.
+	GetTimeline(context.Context, *connect.Request[v1.GetTimelineRequest]) (*connect.Response[v1.GetTimelineResponse], error)
 	// DryRun runs a transaction on the newest state, and keeps nothing. It checks
 	// neither the signature nor the expiry.
 	DryRun(context.Context, *connect.Request[v1.DryRunRequest]) (*connect.Response[v1.DryRunResponse], error)
@@ -152,6 +156,13 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServiceGetReceiptsProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("GetReceipts")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getTimeline: connect.NewClient[v1.GetTimelineRequest, v1.GetTimelineResponse](
+			httpClient,
+			baseURL+NodeServiceGetTimelineProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("GetTimeline")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -258,6 +269,7 @@ type nodeServiceClient struct {
 	submit           *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
 	submitStream     *connect.Client[v1.SubmitStreamRequest, v1.SubmitStreamResponse]
 	getReceipts      *connect.Client[v1.GetReceiptsRequest, v1.GetReceiptsResponse]
+	getTimeline      *connect.Client[v1.GetTimelineRequest, v1.GetTimelineResponse]
 	dryRun           *connect.Client[v1.DryRunRequest, v1.DryRunResponse]
 	query            *connect.Client[v1.QueryRequest, v1.QueryResponse]
 	getSchema        *connect.Client[v1.GetSchemaRequest, v1.GetSchemaResponse]
@@ -287,6 +299,11 @@ func (c *nodeServiceClient) SubmitStream(ctx context.Context) *connect.BidiStrea
 // GetReceipts calls megablock.api.v1.NodeService.GetReceipts.
 func (c *nodeServiceClient) GetReceipts(ctx context.Context, req *connect.Request[v1.GetReceiptsRequest]) (*connect.Response[v1.GetReceiptsResponse], error) {
 	return c.getReceipts.CallUnary(ctx, req)
+}
+
+// GetTimeline calls megablock.api.v1.NodeService.GetTimeline.
+func (c *nodeServiceClient) GetTimeline(ctx context.Context, req *connect.Request[v1.GetTimelineRequest]) (*connect.Response[v1.GetTimelineResponse], error) {
+	return c.getTimeline.CallUnary(ctx, req)
 }
 
 // DryRun calls megablock.api.v1.NodeService.DryRun.
@@ -370,6 +387,8 @@ type NodeServiceHandler interface {
 	SubmitStream(context.Context, *connect.BidiStream[v1.SubmitStreamRequest, v1.SubmitStreamResponse]) error
 	// GetReceipts tells what has become of transactions.
 	GetReceipts(context.Context, *connect.Request[v1.GetReceiptsRequest]) (*connect.Response[v1.GetReceiptsResponse], error)
+	// GetTimeline tells where a recent transaction's time went on this node.
+	GetTimeline(context.Context, *connect.Request[v1.GetTimelineRequest]) (*connect.Response[v1.GetTimelineResponse], error)
 	// DryRun runs a transaction on the newest state, and keeps nothing. It checks
 	// neither the signature nor the expiry.
 	DryRun(context.Context, *connect.Request[v1.DryRunRequest]) (*connect.Response[v1.DryRunResponse], error)
@@ -429,6 +448,13 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceGetReceiptsProcedure,
 		svc.GetReceipts,
 		connect.WithSchema(nodeServiceMethods.ByName("GetReceipts")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceGetTimelineHandler := connect.NewUnaryHandler(
+		NodeServiceGetTimelineProcedure,
+		svc.GetTimeline,
+		connect.WithSchema(nodeServiceMethods.ByName("GetTimeline")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -535,6 +561,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceSubmitStreamHandler.ServeHTTP(w, r)
 		case NodeServiceGetReceiptsProcedure:
 			nodeServiceGetReceiptsHandler.ServeHTTP(w, r)
+		case NodeServiceGetTimelineProcedure:
+			nodeServiceGetTimelineHandler.ServeHTTP(w, r)
 		case NodeServiceDryRunProcedure:
 			nodeServiceDryRunHandler.ServeHTTP(w, r)
 		case NodeServiceQueryProcedure:
@@ -582,6 +610,10 @@ func (UnimplementedNodeServiceHandler) SubmitStream(context.Context, *connect.Bi
 
 func (UnimplementedNodeServiceHandler) GetReceipts(context.Context, *connect.Request[v1.GetReceiptsRequest]) (*connect.Response[v1.GetReceiptsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("megablock.api.v1.NodeService.GetReceipts is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) GetTimeline(context.Context, *connect.Request[v1.GetTimelineRequest]) (*connect.Response[v1.GetTimelineResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("megablock.api.v1.NodeService.GetTimeline is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) DryRun(context.Context, *connect.Request[v1.DryRunRequest]) (*connect.Response[v1.DryRunResponse], error) {

@@ -24,7 +24,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file megablock/api/v1/api.proto.
  */
 export const file_megablock_api_v1_api: GenFile = /*@__PURE__*/
-  fileDesc("ChptZWdhYmxvY2svYXBpL3YxL2FwaS5wcm90bxIQbWVnYWJsb2NrLmFwaS52MSLZAQoHT3V0Y29tZRIwCgZzdGF0dXMYASABKA4yIC5tZWdhYmxvY2suYXBpLnYxLk91dGNvbWUuU3RhdHVzEgsKA2xlZxgCIAEoDRIMCgRjb2RlGAMgASgJEg4KBnJlYXNvbhgEIAEoCSJxCgZTdGF0dXMSFgoSU1RBVFVTX1VOU1BFQ0lGSUVEEAASEgoOU1RBVFVTX0FQUExJRUQQARITCg9TVEFUVVNfUkVKRUNURUQQAhISCg5TVEFUVVNfUkVGVVNFRBADEhIKDlNUQVRVU19FWFBJUkVEEAQijQIKBEZhdGUSCgoCaWQYASABKAkSKwoFc3RhdGUYAiABKA4yHC5tZWdhYmxvY2suYXBpLnYxLkZhdGUuU3RhdGUSKgoHcmVjZWlwdBgDIAEoCzIZLm1lZ2FibG9jay5hcGkudjEuUmVjZWlwdBIOCgZoZWlnaHQYBCABKAQSEwoLdHJhbnNhY3Rpb24YBSABKAwiewoFU3RhdGUSFQoRU1RBVEVfVU5TUEVDSUZJRUQQABIRCg1TVEFURV9VTktOT1dOEAESEQoNU1RBVEVfUEVORElORxACEg8KC1NUQVRFX0ZJTkFMEAMSEAoMU1RBVEVfUFJVTkVEEAQSEgoOU1RBVEVfV0lUSEhFTEQQBSKwAQoHUmVjZWlwdBIqCgdvdXRjb21lGAEgASgLMhkubWVnYWJsb2NrLmFwaS52MS5PdXRjb21lEg4KBmhlaWdodBgCIAEoBBITCgthcHBsaWNhdGlvbhgDIAEoCRIPCgdvcmRlcmVkGAQgASgEEg0KBWluZGV4GAUgASgNEg0KBXByb29mGAYgASgMEg8KB291dHB1dHMYByABKAwSFAoMb3V0cHV0c190ZXh0GAggAygJIi8KC0NlcnRpZmljYXRlEg4KBmhlaWdodBgBIAEoBBIQCghlbmNvZGluZxgCIAEoDCIdCgVQcm9vZhIUCgxoZWxkX2hlaWdodHMYASADKAQiWgoNU3VibWl0UmVxdWVzdBITCgt0cmFuc2FjdGlvbhgBIAEoDBIMCgR3YWl0GAIgASgIEiYKBXByb29mGAMgASgLMhcubWVnYWJsb2NrLmFwaS52MS5Qcm9vZiJ6Cg5TdWJtaXRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJAoEZmF0ZRgCIAEoCzIWLm1lZ2FibG9jay5hcGkudjEuRmF0ZRIyCgtjZXJ0aWZpY2F0ZRgDIAEoCzIdLm1lZ2FibG9jay5hcGkudjEuQ2VydGlmaWNhdGUiKwoTU3VibWl0U3RyZWFtUmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwi0QEKFFN1Ym1pdFN0cmVhbVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIrCghyZWZ1c2FscxgCIAMoCzIZLm1lZ2FibG9jay5hcGkudjEuUmVmdXNhbBIQCghhbnN3ZXJlZBgDIAEoBBIxCgtzZXR0bGVtZW50cxgEIAMoCzIcLm1lZ2FibG9jay5hcGkudjEuU2V0dGxlbWVudBIOCgZsYXBzZWQYBSADKAwSDgoGcHJ1bmVkGAYgAygMEhcKD2xhcHNlX3NpZ25hdHVyZRgHIAEoDCJDCgdSZWZ1c2FsEiYKBWVycm9yGAEgASgLMhcubWVnYWJsb2NrLmFwaS52MS5FcnJvchIQCghvcmRpbmFscxgCIAMoBCJqCgpTZXR0bGVtZW50Eg4KBmhlaWdodBgBIAEoBBITCgtjZXJ0aWZpY2F0ZRgCIAEoDBIQCghyZWNlaXB0cxgDIAMoDBIPCgdvdXRwdXRzGAQgAygMEhQKDHNoYXJlZF9zdGVwcxgFIAEoDCJ4ChJHZXRSZWNlaXB0c1JlcXVlc3QSCwoDaWRzGAEgAygJEhIKCm1pbl9oZWlnaHQYAiABKAQSJgoFcHJvb2YYAyABKAsyFy5tZWdhYmxvY2suYXBpLnYxLlByb29mEhkKEXdpdGhfdHJhbnNhY3Rpb25zGAQgASgIIpoBChNHZXRSZWNlaXB0c1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIlCgVmYXRlcxgCIAMoCzIWLm1lZ2FibG9jay5hcGkudjEuRmF0ZRIzCgxjZXJ0aWZpY2F0ZXMYAyADKAsyHS5tZWdhYmxvY2suYXBpLnYxLkNlcnRpZmljYXRlEhcKD2xhcHNlX3NpZ25hdHVyZRgEIAEoDCI4Cg1EcnlSdW5SZXF1ZXN0EhMKC3RyYW5zYWN0aW9uGAEgASgMEhIKCm1pbl9oZWlnaHQYAiABKAQidgoORHJ5UnVuUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEioKB291dGNvbWUYAiABKAsyGS5tZWdhYmxvY2suYXBpLnYxLk91dGNvbWUSKAoEbGVncxgDIAMoCzIaLm1lZ2FibG9jay5hcGkudjEuTGVnVHJhY2UikAEKCExlZ1RyYWNlEhMKC2FwcGxpY2F0aW9uGAEgASgJEg0KBXB1cnNlGAIgASgMEhIKCnB1cnNlX3RleHQYAyABKAkSJwoGd3JpdGVzGAQgAygLMhcubWVnYWJsb2NrLmFwaS52MS5Xcml0ZRIOCgZvdXRwdXQYBSABKAwSEwoLb3V0cHV0X3RleHQYBiABKAkiIwoFV3JpdGUSCwoDa2V5GAEgASgMEg0KBXZhbHVlGAIgASgMItEBCgxRdWVyeVJlcXVlc3QSEwoLYXBwbGljYXRpb24YASABKAkSDQoDa2V5GAIgASgMSAASDgoEY2FsbBgDIAEoDEgAEhIKCGtleV90ZXh0GAQgASgJSAASEwoJY2FsbF90ZXh0GAUgASgJSAASDgoGaGVpZ2h0GAYgASgEEhIKCm1pbl9oZWlnaHQYByABKAQSJgoFcHJvb2YYCCABKAsyFy5tZWdhYmxvY2suYXBpLnYxLlByb29mEgwKBGtleXMYCSADKAxCCgoIcXVlc3Rpb24ixgEKDVF1ZXJ5UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEg0KBXZhbHVlGAIgASgMEhIKCnZhbHVlX3RleHQYAyABKAkSJQoFcmVhZHMYBCADKAsyFi5tZWdhYmxvY2suYXBpLnYxLlJlYWQSMgoLY2VydGlmaWNhdGUYBSABKAsyHS5tZWdhYmxvY2suYXBpLnYxLkNlcnRpZmljYXRlEicKBmZpZWxkcxgGIAMoCzIXLm1lZ2FibG9jay5hcGkudjEuRmllbGQiMQoEUmVhZBILCgNrZXkYASABKAwSDQoFdmFsdWUYAiABKAwSDQoFcHJvb2YYAyABKAwicQoPR2V0Um9vdHNSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBISCgptaW5faGVpZ2h0GAIgASgEEiYKBXByb29mGAMgASgLMhcubWVnYWJsb2NrLmFwaS52MS5Qcm9vZhISCgpvZl9zZWdtZW50GAQgASgIIq8BChBHZXRSb290c1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIUCgx0aW1lX3VuaXhfbXMYAiABKAMSFQoNY29tYmluZWRfcm9vdBgDIAEoCRIqCgVwYXJ0cxgEIAMoCzIbLm1lZ2FibG9jay5hcGkudjEuUGFydFJvb3RzEjIKC2NlcnRpZmljYXRlGAUgASgLMh0ubWVnYWJsb2NrLmFwaS52MS5DZXJ0aWZpY2F0ZSJKCglQYXJ0Um9vdHMSEwoLYXBwbGljYXRpb24YASABKAkSEgoKc3RhdGVfcm9vdBgCIAEoCRIUCgxyZXN1bHRzX3Jvb3QYAyABKAkiiQEKE0dldE1lZ2FibG9ja1JlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEhkKEXdpdGhfdHJhbnNhY3Rpb25zGAIgASgIEhIKCm1pbl9oZWlnaHQYAyABKAQSDQoFcGFnZWQYBCABKAgSEgoKZmlyc3RfcGFydBgFIAEoDRIQCgh3aXRoX2N1dBgGIAEoCCJWChRHZXRNZWdhYmxvY2tSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSLgoJbWVnYWJsb2NrGAIgASgLMhsubWVnYWJsb2NrLmFwaS52MS5NZWdhYmxvY2siagoXU3RyZWFtTWVnYWJsb2Nrc1JlcXVlc3QSEwoLZnJvbV9oZWlnaHQYASABKAQSGQoRd2l0aF90cmFuc2FjdGlvbnMYAiABKAgSDQoFcGFnZWQYAyABKAgSEAoId2l0aF9jdXQYBCABKAgiWgoYU3RyZWFtTWVnYWJsb2Nrc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIuCgltZWdhYmxvY2sYAiABKAsyGy5tZWdhYmxvY2suYXBpLnYxLk1lZ2FibG9jayKDAQoJTWVnYWJsb2NrEhMKC2NlcnRpZmljYXRlGAEgASgMEhIKCnRyYW5zY3JpcHQYAiABKAwSKQoFcGFydHMYAyADKAsyGi5tZWdhYmxvY2suYXBpLnYxLlN1YkJsb2NrEhEKCW5leHRfcGFydBgEIAEoDRIPCgdiYXRjaGVzGAYgAygMIl0KCFN1YkJsb2NrEhMKC2FwcGxpY2F0aW9uGAEgASgJEg8KB3Jlc3VsdHMYAiABKAwSKwoIc2VnbWVudHMYAyADKAsyGS5tZWdhYmxvY2suYXBpLnYxLlNlZ21lbnQiRQoHU2VnbWVudBIOCgZoZWlnaHQYASABKAQSFAoMdGltZV91bml4X21zGAIgASgDEhQKDHRyYW5zYWN0aW9ucxgDIAMoDCLkAQoRR2V0SGlzdG9yeVJlcXVlc3QSDwoHYWNjb3VudBgBIAEoCRITCgthcHBsaWNhdGlvbhgCIAEoCRIRCglyZWZlcmVuY2UYAyABKAQSDgoGY3Vyc29yGAQgASgJEhQKDG5ld2VzdF9maXJzdBgFIAEoCBINCgVsaW1pdBgGIAEoDRIMCgR3YWl0GAcgASgIEhIKCm1pbl9oZWlnaHQYCCABKAQSJgoFcHJvb2YYCSABKAsyFy5tZWdhYmxvY2suYXBpLnYxLlByb29mEhcKD2lkZW1wb3RlbmN5X2tleRgKIAEoDCK9AQoSR2V0SGlzdG9yeVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIVCg1vbGRlc3RfaGVpZ2h0GAIgASgEEi8KB2VudHJpZXMYAyADKAsyHi5tZWdhYmxvY2suYXBpLnYxLkhpc3RvcnlFbnRyeRIMCgRuZXh0GAQgASgJEgwKBGRvbmUYBSABKAgSMwoMY2VydGlmaWNhdGVzGAYgAygLMh0ubWVnYWJsb2NrLmFwaS52MS5DZXJ0aWZpY2F0ZSJxCgxIaXN0b3J5RW50cnkSCgoCaWQYASABKAkSEwoLdHJhbnNhY3Rpb24YAiABKAwSKgoHcmVjZWlwdBgDIAEoCzIZLm1lZ2FibG9jay5hcGkudjEuUmVjZWlwdBIUCgx0aW1lX3VuaXhfbXMYBCABKAMiRgoMV2F0Y2hSZXF1ZXN0EhAKCGFjY291bnRzGAEgASgMEhMKC2Zyb21faGVpZ2h0GAIgASgEEg8KB2RpZ2VzdHMYAyABKAgigwEKDVdhdGNoUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEi8KB2VudHJpZXMYAiADKAsyHi5tZWdhYmxvY2suYXBpLnYxLkhpc3RvcnlFbnRyeRIMCgRtb3JlGAMgASgIEhMKC2NlcnRpZmljYXRlGAQgASgMEg4KBmRpZ2VzdBgFIAEoDCIzCg5HZXRQYXNzUmVxdWVzdBIQCghub2RlX2tleRgBIAEoCRIPCgdhZGRyZXNzGAIgASgJIh8KD0dldFBhc3NSZXNwb25zZRIMCgRwYXNzGAEgASgMMpUMCgtOb2RlU2VydmljZRJQCgZTdWJtaXQSHy5tZWdhYmxvY2suYXBpLnYxLlN1Ym1pdFJlcXVlc3QaIC5tZWdhYmxvY2suYXBpLnYxLlN1Ym1pdFJlc3BvbnNlIgOQAgISYQoMU3VibWl0U3RyZWFtEiUubWVnYWJsb2NrLmFwaS52MS5TdWJtaXRTdHJlYW1SZXF1ZXN0GiYubWVnYWJsb2NrLmFwaS52MS5TdWJtaXRTdHJlYW1SZXNwb25zZSgBMAESXwoLR2V0UmVjZWlwdHMSJC5tZWdhYmxvY2suYXBpLnYxLkdldFJlY2VpcHRzUmVxdWVzdBolLm1lZ2FibG9jay5hcGkudjEuR2V0UmVjZWlwdHNSZXNwb25zZSIDkAIBElAKBkRyeVJ1bhIfLm1lZ2FibG9jay5hcGkudjEuRHJ5UnVuUmVxdWVzdBogLm1lZ2FibG9jay5hcGkudjEuRHJ5UnVuUmVzcG9uc2UiA5ACARJNCgVRdWVyeRIeLm1lZ2FibG9jay5hcGkudjEuUXVlcnlSZXF1ZXN0Gh8ubWVnYWJsb2NrLmFwaS52MS5RdWVyeVJlc3BvbnNlIgOQAgESWQoJR2V0U2NoZW1hEiIubWVnYWJsb2NrLmFwaS52MS5HZXRTY2hlbWFSZXF1ZXN0GiMubWVnYWJsb2NrLmFwaS52MS5HZXRTY2hlbWFSZXNwb25zZSIDkAIBElYKCEdldFJvb3RzEiEubWVnYWJsb2NrLmFwaS52MS5HZXRSb290c1JlcXVlc3QaIi5tZWdhYmxvY2suYXBpLnYxLkdldFJvb3RzUmVzcG9uc2UiA5ACARJiCgxHZXRNZWdhYmxvY2sSJS5tZWdhYmxvY2suYXBpLnYxLkdldE1lZ2FibG9ja1JlcXVlc3QaJi5tZWdhYmxvY2suYXBpLnYxLkdldE1lZ2FibG9ja1Jlc3BvbnNlIgOQAgESawoQU3RyZWFtTWVnYWJsb2NrcxIpLm1lZ2FibG9jay5hcGkudjEuU3RyZWFtTWVnYWJsb2Nrc1JlcXVlc3QaKi5tZWdhYmxvY2suYXBpLnYxLlN0cmVhbU1lZ2FibG9ja3NSZXNwb25zZTABElwKCkdldEhpc3RvcnkSIy5tZWdhYmxvY2suYXBpLnYxLkdldEhpc3RvcnlSZXF1ZXN0GiQubWVnYWJsb2NrLmFwaS52MS5HZXRIaXN0b3J5UmVzcG9uc2UiA5ACARJKCgVXYXRjaBIeLm1lZ2FibG9jay5hcGkudjEuV2F0Y2hSZXF1ZXN0Gh8ubWVnYWJsb2NrLmFwaS52MS5XYXRjaFJlc3BvbnNlMAESVgoIR2V0TGlua3MSIS5tZWdhYmxvY2suYXBpLnYxLkdldExpbmtzUmVxdWVzdBoiLm1lZ2FibG9jay5hcGkudjEuR2V0TGlua3NSZXNwb25zZSIDkAIBEmgKDkdldEhlaWdodFByb29mEicubWVnYWJsb2NrLmFwaS52MS5HZXRIZWlnaHRQcm9vZlJlcXVlc3QaKC5tZWdhYmxvY2suYXBpLnYxLkdldEhlaWdodFByb29mUmVzcG9uc2UiA5ACARJcCgpHZXRBY2NvdW50EiMubWVnYWJsb2NrLmFwaS52MS5HZXRBY2NvdW50UmVxdWVzdBokLm1lZ2FibG9jay5hcGkudjEuR2V0QWNjb3VudFJlc3BvbnNlIgOQAgESVgoIR2V0Vm90ZXMSIS5tZWdhYmxvY2suYXBpLnYxLkdldFZvdGVzUmVxdWVzdBoiLm1lZ2FibG9jay5hcGkudjEuR2V0Vm90ZXNSZXNwb25zZSIDkAIBEk4KB0dldFBhc3MSIC5tZWdhYmxvY2suYXBpLnYxLkdldFBhc3NSZXF1ZXN0GiEubWVnYWJsb2NrLmFwaS52MS5HZXRQYXNzUmVzcG9uc2USWQoJR2V0U3RhdHVzEiIubWVnYWJsb2NrLmFwaS52MS5HZXRTdGF0dXNSZXF1ZXN0GiMubWVnYWJsb2NrLmFwaS52MS5HZXRTdGF0dXNSZXNwb25zZSIDkAIBQjpaOHRpZGV3YXRlci5leGFtcGxlL21lZ2FibG9jay9wcm90by9tZWdhYmxvY2svYXBpL3YxO2FwaXYxYgZwcm90bzM", [file_megablock_api_v1_charter, file_megablock_api_v1_error, file_megablock_api_v1_schema, file_megablock_api_v1_status]);
+  fileDesc("ChptZWdhYmxvY2svYXBpL3YxL2FwaS5wcm90bxIQbWVnYWJsb2NrLmFwaS52MSLZAQoHT3V0Y29tZRIwCgZzdGF0dXMYASABKA4yIC5tZWdhYmxvY2suYXBpLnYxLk91dGNvbWUuU3RhdHVzEgsKA2xlZxgCIAEoDRIMCgRjb2RlGAMgASgJEg4KBnJlYXNvbhgEIAEoCSJxCgZTdGF0dXMSFgoSU1RBVFVTX1VOU1BFQ0lGSUVEEAASEgoOU1RBVFVTX0FQUExJRUQQARITCg9TVEFUVVNfUkVKRUNURUQQAhISCg5TVEFUVVNfUkVGVVNFRBADEhIKDlNUQVRVU19FWFBJUkVEEAQijQIKBEZhdGUSCgoCaWQYASABKAkSKwoFc3RhdGUYAiABKA4yHC5tZWdhYmxvY2suYXBpLnYxLkZhdGUuU3RhdGUSKgoHcmVjZWlwdBgDIAEoCzIZLm1lZ2FibG9jay5hcGkudjEuUmVjZWlwdBIOCgZoZWlnaHQYBCABKAQSEwoLdHJhbnNhY3Rpb24YBSABKAwiewoFU3RhdGUSFQoRU1RBVEVfVU5TUEVDSUZJRUQQABIRCg1TVEFURV9VTktOT1dOEAESEQoNU1RBVEVfUEVORElORxACEg8KC1NUQVRFX0ZJTkFMEAMSEAoMU1RBVEVfUFJVTkVEEAQSEgoOU1RBVEVfV0lUSEhFTEQQBSKwAQoHUmVjZWlwdBIqCgdvdXRjb21lGAEgASgLMhkubWVnYWJsb2NrLmFwaS52MS5PdXRjb21lEg4KBmhlaWdodBgCIAEoBBITCgthcHBsaWNhdGlvbhgDIAEoCRIPCgdvcmRlcmVkGAQgASgEEg0KBWluZGV4GAUgASgNEg0KBXByb29mGAYgASgMEg8KB291dHB1dHMYByABKAwSFAoMb3V0cHV0c190ZXh0GAggAygJIi8KC0NlcnRpZmljYXRlEg4KBmhlaWdodBgBIAEoBBIQCghlbmNvZGluZxgCIAEoDCIdCgVQcm9vZhIUCgxoZWxkX2hlaWdodHMYASADKAQiWgoNU3VibWl0UmVxdWVzdBITCgt0cmFuc2FjdGlvbhgBIAEoDBIMCgR3YWl0GAIgASgIEiYKBXByb29mGAMgASgLMhcubWVnYWJsb2NrLmFwaS52MS5Qcm9vZiJ6Cg5TdWJtaXRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJAoEZmF0ZRgCIAEoCzIWLm1lZ2FibG9jay5hcGkudjEuRmF0ZRIyCgtjZXJ0aWZpY2F0ZRgDIAEoCzIdLm1lZ2FibG9jay5hcGkudjEuQ2VydGlmaWNhdGUiKwoTU3VibWl0U3RyZWFtUmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwi0QEKFFN1Ym1pdFN0cmVhbVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIrCghyZWZ1c2FscxgCIAMoCzIZLm1lZ2FibG9jay5hcGkudjEuUmVmdXNhbBIQCghhbnN3ZXJlZBgDIAEoBBIxCgtzZXR0bGVtZW50cxgEIAMoCzIcLm1lZ2FibG9jay5hcGkudjEuU2V0dGxlbWVudBIOCgZsYXBzZWQYBSADKAwSDgoGcHJ1bmVkGAYgAygMEhcKD2xhcHNlX3NpZ25hdHVyZRgHIAEoDCJDCgdSZWZ1c2FsEiYKBWVycm9yGAEgASgLMhcubWVnYWJsb2NrLmFwaS52MS5FcnJvchIQCghvcmRpbmFscxgCIAMoBCJqCgpTZXR0bGVtZW50Eg4KBmhlaWdodBgBIAEoBBITCgtjZXJ0aWZpY2F0ZRgCIAEoDBIQCghyZWNlaXB0cxgDIAMoDBIPCgdvdXRwdXRzGAQgAygMEhQKDHNoYXJlZF9zdGVwcxgFIAEoDCJ4ChJHZXRSZWNlaXB0c1JlcXVlc3QSCwoDaWRzGAEgAygJEhIKCm1pbl9oZWlnaHQYAiABKAQSJgoFcHJvb2YYAyABKAsyFy5tZWdhYmxvY2suYXBpLnYxLlByb29mEhkKEXdpdGhfdHJhbnNhY3Rpb25zGAQgASgIIpoBChNHZXRSZWNlaXB0c1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIlCgVmYXRlcxgCIAMoCzIWLm1lZ2FibG9jay5hcGkudjEuRmF0ZRIzCgxjZXJ0aWZpY2F0ZXMYAyADKAsyHS5tZWdhYmxvY2suYXBpLnYxLkNlcnRpZmljYXRlEhcKD2xhcHNlX3NpZ25hdHVyZRgEIAEoDCIgChJHZXRUaW1lbGluZVJlcXVlc3QSCgoCaWQYASABKAkiXwoTR2V0VGltZWxpbmVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSEQoJdmFsaWRhdG9yGAIgASgJEiUKBXN0ZXBzGAMgAygLMhYubWVnYWJsb2NrLmFwaS52MS5TdGVwIuMBCgRTdGVwEikKBGtpbmQYASABKA4yGy5tZWdhYmxvY2suYXBpLnYxLlN0ZXAuS2luZBIUCgx0aW1lX3VuaXhfdXMYAiABKAMSDgoGaGVpZ2h0GAMgASgEEgwKBHRleHQYBCABKAkifAoES2luZBIUChBLSU5EX1VOU1BFQ0lGSUVEEAASEQoNS0lORF9SRUNFSVZFRBABEhEKDUtJTkRfQURNSVRURUQQAhIUChBLSU5EX1NMT1dfSEVJR0hUEAMSEAoMS0lORF9PUkRFUkVEEAQSEAoMS0lORF9TRVRUTEVEEAUiOAoNRHJ5UnVuUmVxdWVzdBITCgt0cmFuc2FjdGlvbhgBIAEoDBISCgptaW5faGVpZ2h0GAIgASgEInYKDkRyeVJ1blJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIqCgdvdXRjb21lGAIgASgLMhkubWVnYWJsb2NrLmFwaS52MS5PdXRjb21lEigKBGxlZ3MYAyADKAsyGi5tZWdhYmxvY2suYXBpLnYxLkxlZ1RyYWNlIpABCghMZWdUcmFjZRITCgthcHBsaWNhdGlvbhgBIAEoCRINCgVwdXJzZRgCIAEoDBISCgpwdXJzZV90ZXh0GAMgASgJEicKBndyaXRlcxgEIAMoCzIXLm1lZ2FibG9jay5hcGkudjEuV3JpdGUSDgoGb3V0cHV0GAUgASgMEhMKC291dHB1dF90ZXh0GAYgASgJIiMKBVdyaXRlEgsKA2tleRgBIAEoDBINCgV2YWx1ZRgCIAEoDCLRAQoMUXVlcnlSZXF1ZXN0EhMKC2FwcGxpY2F0aW9uGAEgASgJEg0KA2tleRgCIAEoDEgAEg4KBGNhbGwYAyABKAxIABISCghrZXlfdGV4dBgEIAEoCUgAEhMKCWNhbGxfdGV4dBgFIAEoCUgAEg4KBmhlaWdodBgGIAEoBBISCgptaW5faGVpZ2h0GAcgASgEEiYKBXByb29mGAggASgLMhcubWVnYWJsb2NrLmFwaS52MS5Qcm9vZhIMCgRrZXlzGAkgAygMQgoKCHF1ZXN0aW9uIsYBCg1RdWVyeVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBINCgV2YWx1ZRgCIAEoDBISCgp2YWx1ZV90ZXh0GAMgASgJEiUKBXJlYWRzGAQgAygLMhYubWVnYWJsb2NrLmFwaS52MS5SZWFkEjIKC2NlcnRpZmljYXRlGAUgASgLMh0ubWVnYWJsb2NrLmFwaS52MS5DZXJ0aWZpY2F0ZRInCgZmaWVsZHMYBiADKAsyFy5tZWdhYmxvY2suYXBpLnYxLkZpZWxkIjEKBFJlYWQSCwoDa2V5GAEgASgMEg0KBXZhbHVlGAIgASgMEg0KBXByb29mGAMgASgMInEKD0dldFJvb3RzUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEgoKbWluX2hlaWdodBgCIAEoBBImCgVwcm9vZhgDIAEoCzIXLm1lZ2FibG9jay5hcGkudjEuUHJvb2YSEgoKb2Zfc2VnbWVudBgEIAEoCCKvAQoQR2V0Um9vdHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSFAoMdGltZV91bml4X21zGAIgASgDEhUKDWNvbWJpbmVkX3Jvb3QYAyABKAkSKgoFcGFydHMYBCADKAsyGy5tZWdhYmxvY2suYXBpLnYxLlBhcnRSb290cxIyCgtjZXJ0aWZpY2F0ZRgFIAEoCzIdLm1lZ2FibG9jay5hcGkudjEuQ2VydGlmaWNhdGUiSgoJUGFydFJvb3RzEhMKC2FwcGxpY2F0aW9uGAEgASgJEhIKCnN0YXRlX3Jvb3QYAiABKAkSFAoMcmVzdWx0c19yb290GAMgASgJIokBChNHZXRNZWdhYmxvY2tSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBIZChF3aXRoX3RyYW5zYWN0aW9ucxgCIAEoCBISCgptaW5faGVpZ2h0GAMgASgEEg0KBXBhZ2VkGAQgASgIEhIKCmZpcnN0X3BhcnQYBSABKA0SEAoId2l0aF9jdXQYBiABKAgiVgoUR2V0TWVnYWJsb2NrUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEi4KCW1lZ2FibG9jaxgCIAEoCzIbLm1lZ2FibG9jay5hcGkudjEuTWVnYWJsb2NrImoKF1N0cmVhbU1lZ2FibG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEhkKEXdpdGhfdHJhbnNhY3Rpb25zGAIgASgIEg0KBXBhZ2VkGAMgASgIEhAKCHdpdGhfY3V0GAQgASgIIloKGFN0cmVhbU1lZ2FibG9ja3NSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSLgoJbWVnYWJsb2NrGAIgASgLMhsubWVnYWJsb2NrLmFwaS52MS5NZWdhYmxvY2sigwEKCU1lZ2FibG9jaxITCgtjZXJ0aWZpY2F0ZRgBIAEoDBISCgp0cmFuc2NyaXB0GAIgASgMEikKBXBhcnRzGAMgAygLMhoubWVnYWJsb2NrLmFwaS52MS5TdWJCbG9jaxIRCgluZXh0X3BhcnQYBCABKA0SDwoHYmF0Y2hlcxgGIAMoDCJdCghTdWJCbG9jaxITCgthcHBsaWNhdGlvbhgBIAEoCRIPCgdyZXN1bHRzGAIgASgMEisKCHNlZ21lbnRzGAMgAygLMhkubWVnYWJsb2NrLmFwaS52MS5TZWdtZW50IkUKB1NlZ21lbnQSDgoGaGVpZ2h0GAEgASgEEhQKDHRpbWVfdW5peF9tcxgCIAEoAxIUCgx0cmFuc2FjdGlvbnMYAyADKAwi5AEKEUdldEhpc3RvcnlSZXF1ZXN0Eg8KB2FjY291bnQYASABKAkSEwoLYXBwbGljYXRpb24YAiABKAkSEQoJcmVmZXJlbmNlGAMgASgEEg4KBmN1cnNvchgEIAEoCRIUCgxuZXdlc3RfZmlyc3QYBSABKAgSDQoFbGltaXQYBiABKA0SDAoEd2FpdBgHIAEoCBISCgptaW5faGVpZ2h0GAggASgEEiYKBXByb29mGAkgASgLMhcubWVnYWJsb2NrLmFwaS52MS5Qcm9vZhIXCg9pZGVtcG90ZW5jeV9rZXkYCiABKAwivQEKEkdldEhpc3RvcnlSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSFQoNb2xkZXN0X2hlaWdodBgCIAEoBBIvCgdlbnRyaWVzGAMgAygLMh4ubWVnYWJsb2NrLmFwaS52MS5IaXN0b3J5RW50cnkSDAoEbmV4dBgEIAEoCRIMCgRkb25lGAUgASgIEjMKDGNlcnRpZmljYXRlcxgGIAMoCzIdLm1lZ2FibG9jay5hcGkudjEuQ2VydGlmaWNhdGUicQoMSGlzdG9yeUVudHJ5EgoKAmlkGAEgASgJEhMKC3RyYW5zYWN0aW9uGAIgASgMEioKB3JlY2VpcHQYAyABKAsyGS5tZWdhYmxvY2suYXBpLnYxLlJlY2VpcHQSFAoMdGltZV91bml4X21zGAQgASgDIkYKDFdhdGNoUmVxdWVzdBIQCghhY2NvdW50cxgBIAEoDBITCgtmcm9tX2hlaWdodBgCIAEoBBIPCgdkaWdlc3RzGAMgASgIIoMBCg1XYXRjaFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIvCgdlbnRyaWVzGAIgAygLMh4ubWVnYWJsb2NrLmFwaS52MS5IaXN0b3J5RW50cnkSDAoEbW9yZRgDIAEoCBITCgtjZXJ0aWZpY2F0ZRgEIAEoDBIOCgZkaWdlc3QYBSABKAwiMwoOR2V0UGFzc1JlcXVlc3QSEAoIbm9kZV9rZXkYASABKAkSDwoHYWRkcmVzcxgCIAEoCSIfCg9HZXRQYXNzUmVzcG9uc2USDAoEcGFzcxgBIAEoDDL2DAoLTm9kZVNlcnZpY2USUAoGU3VibWl0Eh8ubWVnYWJsb2NrLmFwaS52MS5TdWJtaXRSZXF1ZXN0GiAubWVnYWJsb2NrLmFwaS52MS5TdWJtaXRSZXNwb25zZSIDkAICEmEKDFN1Ym1pdFN0cmVhbRIlLm1lZ2FibG9jay5hcGkudjEuU3VibWl0U3RyZWFtUmVxdWVzdBomLm1lZ2FibG9jay5hcGkudjEuU3VibWl0U3RyZWFtUmVzcG9uc2UoATABEl8KC0dldFJlY2VpcHRzEiQubWVnYWJsb2NrLmFwaS52MS5HZXRSZWNlaXB0c1JlcXVlc3QaJS5tZWdhYmxvY2suYXBpLnYxLkdldFJlY2VpcHRzUmVzcG9uc2UiA5ACARJfCgtHZXRUaW1lbGluZRIkLm1lZ2FibG9jay5hcGkudjEuR2V0VGltZWxpbmVSZXF1ZXN0GiUubWVnYWJsb2NrLmFwaS52MS5HZXRUaW1lbGluZVJlc3BvbnNlIgOQAgESUAoGRHJ5UnVuEh8ubWVnYWJsb2NrLmFwaS52MS5EcnlSdW5SZXF1ZXN0GiAubWVnYWJsb2NrLmFwaS52MS5EcnlSdW5SZXNwb25zZSIDkAIBEk0KBVF1ZXJ5Eh4ubWVnYWJsb2NrLmFwaS52MS5RdWVyeVJlcXVlc3QaHy5tZWdhYmxvY2suYXBpLnYxLlF1ZXJ5UmVzcG9uc2UiA5ACARJZCglHZXRTY2hlbWESIi5tZWdhYmxvY2suYXBpLnYxLkdldFNjaGVtYVJlcXVlc3QaIy5tZWdhYmxvY2suYXBpLnYxLkdldFNjaGVtYVJlc3BvbnNlIgOQAgESVgoIR2V0Um9vdHMSIS5tZWdhYmxvY2suYXBpLnYxLkdldFJvb3RzUmVxdWVzdBoiLm1lZ2FibG9jay5hcGkudjEuR2V0Um9vdHNSZXNwb25zZSIDkAIBEmIKDEdldE1lZ2FibG9jaxIlLm1lZ2FibG9jay5hcGkudjEuR2V0TWVnYWJsb2NrUmVxdWVzdBomLm1lZ2FibG9jay5hcGkudjEuR2V0TWVnYWJsb2NrUmVzcG9uc2UiA5ACARJrChBTdHJlYW1NZWdhYmxvY2tzEikubWVnYWJsb2NrLmFwaS52MS5TdHJlYW1NZWdhYmxvY2tzUmVxdWVzdBoqLm1lZ2FibG9jay5hcGkudjEuU3RyZWFtTWVnYWJsb2Nrc1Jlc3BvbnNlMAESXAoKR2V0SGlzdG9yeRIjLm1lZ2FibG9jay5hcGkudjEuR2V0SGlzdG9yeVJlcXVlc3QaJC5tZWdhYmxvY2suYXBpLnYxLkdldEhpc3RvcnlSZXNwb25zZSIDkAIBEkoKBVdhdGNoEh4ubWVnYWJsb2NrLmFwaS52MS5XYXRjaFJlcXVlc3QaHy5tZWdhYmxvY2suYXBpLnYxLldhdGNoUmVzcG9uc2UwARJWCghHZXRMaW5rcxIhLm1lZ2FibG9jay5hcGkudjEuR2V0TGlua3NSZXF1ZXN0GiIubWVnYWJsb2NrLmFwaS52MS5HZXRMaW5rc1Jlc3BvbnNlIgOQAgESaAoOR2V0SGVpZ2h0UHJvb2YSJy5tZWdhYmxvY2suYXBpLnYxLkdldEhlaWdodFByb29mUmVxdWVzdBooLm1lZ2FibG9jay5hcGkudjEuR2V0SGVpZ2h0UHJvb2ZSZXNwb25zZSIDkAIBElwKCkdldEFjY291bnQSIy5tZWdhYmxvY2suYXBpLnYxLkdldEFjY291bnRSZXF1ZXN0GiQubWVnYWJsb2NrLmFwaS52MS5HZXRBY2NvdW50UmVzcG9uc2UiA5ACARJWCghHZXRWb3RlcxIhLm1lZ2FibG9jay5hcGkudjEuR2V0Vm90ZXNSZXF1ZXN0GiIubWVnYWJsb2NrLmFwaS52MS5HZXRWb3Rlc1Jlc3BvbnNlIgOQAgESTgoHR2V0UGFzcxIgLm1lZ2FibG9jay5hcGkudjEuR2V0UGFzc1JlcXVlc3QaIS5tZWdhYmxvY2suYXBpLnYxLkdldFBhc3NSZXNwb25zZRJZCglHZXRTdGF0dXMSIi5tZWdhYmxvY2suYXBpLnYxLkdldFN0YXR1c1JlcXVlc3QaIy5tZWdhYmxvY2suYXBpLnYxLkdldFN0YXR1c1Jlc3BvbnNlIgOQAgFCOlo4dGlkZXdhdGVyLmV4YW1wbGUvbWVnYWJsb2NrL3Byb3RvL21lZ2FibG9jay9hcGkvdjE7YXBpdjFiBnByb3RvMw", [file_megablock_api_v1_charter, file_megablock_api_v1_error, file_megablock_api_v1_schema, file_megablock_api_v1_status]);
 
 /**
  * An Outcome is how a transaction ended.
@@ -600,6 +600,145 @@ export const GetReceiptsResponseSchema: GenMessage<GetReceiptsResponse> = /*@__P
   messageDesc(file_megablock_api_v1_api, 12);
 
 /**
+ * @generated from message megablock.api.v1.GetTimelineRequest
+ */
+export type GetTimelineRequest = Message<"megablock.api.v1.GetTimelineRequest"> & {
+  /**
+   * @generated from field: string id = 1;
+   */
+  id: string;
+};
+
+/**
+ * Describes the message megablock.api.v1.GetTimelineRequest.
+ * Use `create(GetTimelineRequestSchema)` to create a new message.
+ */
+export const GetTimelineRequestSchema: GenMessage<GetTimelineRequest> = /*@__PURE__*/
+  messageDesc(file_megablock_api_v1_api, 13);
+
+/**
+ * GetTimelineResponse is this node's word, by its own clock.
+ *
+ * @generated from message megablock.api.v1.GetTimelineResponse
+ */
+export type GetTimelineResponse = Message<"megablock.api.v1.GetTimelineResponse"> & {
+  /**
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * The validator's name; empty for a follower.
+   *
+   * @generated from field: string validator = 2;
+   */
+  validator: string;
+
+  /**
+   * Those that the node remembers, in the order of time.
+   *
+   * @generated from field: repeated megablock.api.v1.Step steps = 3;
+   */
+  steps: Step[];
+};
+
+/**
+ * Describes the message megablock.api.v1.GetTimelineResponse.
+ * Use `create(GetTimelineResponseSchema)` to create a new message.
+ */
+export const GetTimelineResponseSchema: GenMessage<GetTimelineResponse> = /*@__PURE__*/
+  messageDesc(file_megablock_api_v1_api, 14);
+
+/**
+ * A Step is something that happened to a transaction on one node.
+ *
+ * @generated from message megablock.api.v1.Step
+ */
+export type Step = Message<"megablock.api.v1.Step"> & {
+  /**
+   * @generated from field: megablock.api.v1.Step.Kind kind = 1;
+   */
+  kind: Step_Kind;
+
+  /**
+   * @generated from field: int64 time_unix_us = 2;
+   */
+  timeUnixUs: bigint;
+
+  /**
+   * The height that the step is about, or else the node's at the time.
+   *
+   * @generated from field: uint64 height = 3;
+   */
+  height: bigint;
+
+  /**
+   * For people.
+   *
+   * @generated from field: string text = 4;
+   */
+  text: string;
+};
+
+/**
+ * Describes the message megablock.api.v1.Step.
+ * Use `create(StepSchema)` to create a new message.
+ */
+export const StepSchema: GenMessage<Step> = /*@__PURE__*/
+  messageDesc(file_megablock_api_v1_api, 15);
+
+/**
+ * @generated from enum megablock.api.v1.Step.Kind
+ */
+export enum Step_Kind {
+  /**
+   * @generated from enum value: KIND_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * The node began to check it. Only a node that has admitted it has this step.
+   *
+   * @generated from enum value: KIND_RECEIVED = 1;
+   */
+  RECEIVED = 1,
+
+  /**
+   * It passed the checks, and went on to the other validators.
+   *
+   * @generated from enum value: KIND_ADMITTED = 2;
+   */
+  ADMITTED = 2,
+
+  /**
+   * A height that it waited for was decided in a later round than the first.
+   *
+   * @generated from enum value: KIND_SLOW_HEIGHT = 3;
+   */
+  SLOW_HEIGHT = 3,
+
+  /**
+   * The node had the height that ordered it.
+   *
+   * @generated from enum value: KIND_ORDERED = 4;
+   */
+  ORDERED = 4,
+
+  /**
+   * The node had its receipt.
+   *
+   * @generated from enum value: KIND_SETTLED = 5;
+   */
+  SETTLED = 5,
+}
+
+/**
+ * Describes the enum megablock.api.v1.Step.Kind.
+ */
+export const Step_KindSchema: GenEnum<Step_Kind> = /*@__PURE__*/
+  enumDesc(file_megablock_api_v1_api, 15, 0);
+
+/**
  * @generated from message megablock.api.v1.DryRunRequest
  */
 export type DryRunRequest = Message<"megablock.api.v1.DryRunRequest"> & {
@@ -621,7 +760,7 @@ export type DryRunRequest = Message<"megablock.api.v1.DryRunRequest"> & {
  * Use `create(DryRunRequestSchema)` to create a new message.
  */
 export const DryRunRequestSchema: GenMessage<DryRunRequest> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 13);
+  messageDesc(file_megablock_api_v1_api, 16);
 
 /**
  * @generated from message megablock.api.v1.DryRunResponse
@@ -652,7 +791,7 @@ export type DryRunResponse = Message<"megablock.api.v1.DryRunResponse"> & {
  * Use `create(DryRunResponseSchema)` to create a new message.
  */
 export const DryRunResponseSchema: GenMessage<DryRunResponse> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 14);
+  messageDesc(file_megablock_api_v1_api, 17);
 
 /**
  * A LegTrace is what one leg did.
@@ -701,7 +840,7 @@ export type LegTrace = Message<"megablock.api.v1.LegTrace"> & {
  * Use `create(LegTraceSchema)` to create a new message.
  */
 export const LegTraceSchema: GenMessage<LegTrace> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 15);
+  messageDesc(file_megablock_api_v1_api, 18);
 
 /**
  * A Write sets a key, or deletes it if the value is empty.
@@ -725,7 +864,7 @@ export type Write = Message<"megablock.api.v1.Write"> & {
  * Use `create(WriteSchema)` to create a new message.
  */
 export const WriteSchema: GenMessage<Write> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 16);
+  messageDesc(file_megablock_api_v1_api, 19);
 
 /**
  * @generated from message megablock.api.v1.QueryRequest
@@ -805,7 +944,7 @@ export type QueryRequest = Message<"megablock.api.v1.QueryRequest"> & {
  * Use `create(QueryRequestSchema)` to create a new message.
  */
 export const QueryRequestSchema: GenMessage<QueryRequest> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 17);
+  messageDesc(file_megablock_api_v1_api, 20);
 
 /**
  * @generated from message megablock.api.v1.QueryResponse
@@ -855,7 +994,7 @@ export type QueryResponse = Message<"megablock.api.v1.QueryResponse"> & {
  * Use `create(QueryResponseSchema)` to create a new message.
  */
 export const QueryResponseSchema: GenMessage<QueryResponse> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 18);
+  messageDesc(file_megablock_api_v1_api, 21);
 
 /**
  * A Read is a key's value, with an ICS-23 commitment proof of its presence, or
@@ -886,7 +1025,7 @@ export type Read = Message<"megablock.api.v1.Read"> & {
  * Use `create(ReadSchema)` to create a new message.
  */
 export const ReadSchema: GenMessage<Read> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 19);
+  messageDesc(file_megablock_api_v1_api, 22);
 
 /**
  * @generated from message megablock.api.v1.GetRootsRequest
@@ -923,7 +1062,7 @@ export type GetRootsRequest = Message<"megablock.api.v1.GetRootsRequest"> & {
  * Use `create(GetRootsRequestSchema)` to create a new message.
  */
 export const GetRootsRequestSchema: GenMessage<GetRootsRequest> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 20);
+  messageDesc(file_megablock_api_v1_api, 23);
 
 /**
  * @generated from message megablock.api.v1.GetRootsResponse
@@ -962,7 +1101,7 @@ export type GetRootsResponse = Message<"megablock.api.v1.GetRootsResponse"> & {
  * Use `create(GetRootsResponseSchema)` to create a new message.
  */
 export const GetRootsResponseSchema: GenMessage<GetRootsResponse> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 21);
+  messageDesc(file_megablock_api_v1_api, 24);
 
 /**
  * @generated from message megablock.api.v1.PartRoots
@@ -991,7 +1130,7 @@ export type PartRoots = Message<"megablock.api.v1.PartRoots"> & {
  * Use `create(PartRootsSchema)` to create a new message.
  */
 export const PartRootsSchema: GenMessage<PartRoots> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 22);
+  messageDesc(file_megablock_api_v1_api, 25);
 
 /**
  * @generated from message megablock.api.v1.GetMegablockRequest
@@ -1042,7 +1181,7 @@ export type GetMegablockRequest = Message<"megablock.api.v1.GetMegablockRequest"
  * Use `create(GetMegablockRequestSchema)` to create a new message.
  */
 export const GetMegablockRequestSchema: GenMessage<GetMegablockRequest> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 23);
+  messageDesc(file_megablock_api_v1_api, 26);
 
 /**
  * @generated from message megablock.api.v1.GetMegablockResponse
@@ -1064,7 +1203,7 @@ export type GetMegablockResponse = Message<"megablock.api.v1.GetMegablockRespons
  * Use `create(GetMegablockResponseSchema)` to create a new message.
  */
 export const GetMegablockResponseSchema: GenMessage<GetMegablockResponse> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 24);
+  messageDesc(file_megablock_api_v1_api, 27);
 
 /**
  * @generated from message megablock.api.v1.StreamMegablocksRequest
@@ -1102,7 +1241,7 @@ export type StreamMegablocksRequest = Message<"megablock.api.v1.StreamMegablocks
  * Use `create(StreamMegablocksRequestSchema)` to create a new message.
  */
 export const StreamMegablocksRequestSchema: GenMessage<StreamMegablocksRequest> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 25);
+  messageDesc(file_megablock_api_v1_api, 28);
 
 /**
  * @generated from message megablock.api.v1.StreamMegablocksResponse
@@ -1124,7 +1263,7 @@ export type StreamMegablocksResponse = Message<"megablock.api.v1.StreamMegablock
  * Use `create(StreamMegablocksResponseSchema)` to create a new message.
  */
 export const StreamMegablocksResponseSchema: GenMessage<StreamMegablocksResponse> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 26);
+  messageDesc(file_megablock_api_v1_api, 29);
 
 /**
  * A Megablock is what one height settled. Running each application's
@@ -1174,7 +1313,7 @@ export type Megablock = Message<"megablock.api.v1.Megablock"> & {
  * Use `create(MegablockSchema)` to create a new message.
  */
 export const MegablockSchema: GenMessage<Megablock> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 27);
+  messageDesc(file_megablock_api_v1_api, 30);
 
 /**
  * @generated from message megablock.api.v1.SubBlock
@@ -1207,7 +1346,7 @@ export type SubBlock = Message<"megablock.api.v1.SubBlock"> & {
  * Use `create(SubBlockSchema)` to create a new message.
  */
 export const SubBlockSchema: GenMessage<SubBlock> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 28);
+  messageDesc(file_megablock_api_v1_api, 31);
 
 /**
  * @generated from message megablock.api.v1.Segment
@@ -1238,7 +1377,7 @@ export type Segment = Message<"megablock.api.v1.Segment"> & {
  * Use `create(SegmentSchema)` to create a new message.
  */
 export const SegmentSchema: GenMessage<Segment> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 29);
+  messageDesc(file_megablock_api_v1_api, 32);
 
 /**
  * @generated from message megablock.api.v1.GetHistoryRequest
@@ -1316,7 +1455,7 @@ export type GetHistoryRequest = Message<"megablock.api.v1.GetHistoryRequest"> & 
  * Use `create(GetHistoryRequestSchema)` to create a new message.
  */
 export const GetHistoryRequestSchema: GenMessage<GetHistoryRequest> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 30);
+  messageDesc(file_megablock_api_v1_api, 33);
 
 /**
  * @generated from message megablock.api.v1.GetHistoryResponse
@@ -1366,7 +1505,7 @@ export type GetHistoryResponse = Message<"megablock.api.v1.GetHistoryResponse"> 
  * Use `create(GetHistoryResponseSchema)` to create a new message.
  */
 export const GetHistoryResponseSchema: GenMessage<GetHistoryResponse> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 31);
+  messageDesc(file_megablock_api_v1_api, 34);
 
 /**
  * @generated from message megablock.api.v1.HistoryEntry
@@ -1402,7 +1541,7 @@ export type HistoryEntry = Message<"megablock.api.v1.HistoryEntry"> & {
  * Use `create(HistoryEntrySchema)` to create a new message.
  */
 export const HistoryEntrySchema: GenMessage<HistoryEntry> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 32);
+  messageDesc(file_megablock_api_v1_api, 35);
 
 /**
  * @generated from message megablock.api.v1.WatchRequest
@@ -1435,7 +1574,7 @@ export type WatchRequest = Message<"megablock.api.v1.WatchRequest"> & {
  * Use `create(WatchRequestSchema)` to create a new message.
  */
 export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 33);
+  messageDesc(file_megablock_api_v1_api, 36);
 
 /**
  * A WatchResponse also says that there was nothing at the heights which it passes over.
@@ -1482,7 +1621,7 @@ export type WatchResponse = Message<"megablock.api.v1.WatchResponse"> & {
  * Use `create(WatchResponseSchema)` to create a new message.
  */
 export const WatchResponseSchema: GenMessage<WatchResponse> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 34);
+  messageDesc(file_megablock_api_v1_api, 37);
 
 /**
  * @generated from message megablock.api.v1.GetPassRequest
@@ -1508,7 +1647,7 @@ export type GetPassRequest = Message<"megablock.api.v1.GetPassRequest"> & {
  * Use `create(GetPassRequestSchema)` to create a new message.
  */
 export const GetPassRequestSchema: GenMessage<GetPassRequest> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 35);
+  messageDesc(file_megablock_api_v1_api, 38);
 
 /**
  * @generated from message megablock.api.v1.GetPassResponse
@@ -1527,7 +1666,7 @@ export type GetPassResponse = Message<"megablock.api.v1.GetPassResponse"> & {
  * Use `create(GetPassResponseSchema)` to create a new message.
  */
 export const GetPassResponseSchema: GenMessage<GetPassResponse> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_api, 36);
+  messageDesc(file_megablock_api_v1_api, 39);
 
 /**
  * @generated from service megablock.api.v1.NodeService
@@ -1565,6 +1704,16 @@ export const NodeService: GenService<{
     methodKind: "unary";
     input: typeof GetReceiptsRequestSchema;
     output: typeof GetReceiptsResponseSchema;
+  },
+  /**
+   * GetTimeline tells where a recent transaction's time went on this node.
+   *
+   * @generated from rpc megablock.api.v1.NodeService.GetTimeline
+   */
+  getTimeline: {
+    methodKind: "unary";
+    input: typeof GetTimelineRequestSchema;
+    output: typeof GetTimelineResponseSchema;
   },
   /**
    * DryRun runs a transaction on the newest state, and keeps nothing. It checks
