@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"slices"
 	"strconv"
@@ -360,4 +361,23 @@ func TestAMemberReadsItsOwnBusiness(t *testing.T) {
 	if ErrorCode(stream.Err()) != apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER {
 		t.Errorf("the stream ends with %v", stream.Err())
 	}
+}
+
+func TestThePageShowsAMemberItsOwnBusiness(t *testing.T) {
+	browser, c, own := findBrowser(t), startConsortium(t), format.AddressOf(rival)
+	paid := c.apply(c.bank, SignedBy(Alice, client.Leg("ledger", "transfer", own.Value(), format.Text("EUR"), format.Uint(7_500_000))))
+	proxy := proxyTo(c.node, nil)
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.SetBasicAuth("", "rival") // as a browser does, once it has asked for the token
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(front.Close)
+	p := openTab(t, browser, front.URL+"/#/account/"+own.String())
+	p.see(".proof", "Verified")
+	p.see("#detail .card", "7.50 EUR", "There is none in exchange, lending, names")
+	p.evaluate(`location.hash = "#/transaction/%s"`, paid.ID)
+	p.see(".proof", "Verified", "the parties")
+	p.see("#detail .card", "Where its time went", "has its receipt")
+	p.evaluate(`location.hash = "#/transaction/%s"`, c.trades[0].ID)
+	p.see("#detail", "none of this credential's accounts")
 }

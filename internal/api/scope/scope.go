@@ -83,8 +83,8 @@ func (s *Scope) HasRecord(application string, described *schema.Schema, key, val
 		return false
 	}
 	table, arguments, ok := entryOf(described.Tables, key)
-	if !ok {
-		return false
+	if !ok { // It does no harm to say that one of its own has no record of a kind that the application lacks.
+		return len(value) == 0 && slices.ContainsFunc(arguments, s.isOwn)
 	}
 	if s.shares(application, table) || slices.ContainsFunc(arguments, s.isOwn) {
 		return true

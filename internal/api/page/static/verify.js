@@ -3,7 +3,7 @@
 
 import {fill, html, short} from './dom.js';
 import {label} from './label.js';
-import {noteFailure} from './persist.js';
+import {call, noteFailure} from './persist.js';
 
 const limits = {timeoutMs: 6000};
 let connection;
@@ -62,12 +62,17 @@ export const bytesOf = base64 => Uint8Array.from(atob(base64), c => c.charCodeAt
 
 // provenBody returns the transaction of a receipt. A node that serves no history, as without a quorum, has sent its bytes.
 async function provenBody(sdk, client, t, receipt) {
-  if (t.bytes) {
-    const {id, body} = sdk.decodeTransaction(bytesOf(t.bytes));
+  const checked = bytes => {
+    const {id, body} = sdk.decodeTransaction(bytesOf(bytes));
     expectSame({ID: [id, receipt.id]});
     return body;
-  }
-  const {entries: [entry]} = await client.history({account: sdk.Address.parse(t.sender)}, {cursor: sdk.cursorOf(receipt), limit: 1, ...limits});
+  };
+  if (t.bytes) return checked(t.bytes);
+  const page = await client.history({account: sdk.Address.parse(t.sender)}, {cursor: sdk.cursorOf(receipt), limit: 1, ...limits})
+    .catch(error => (error.code === 'OUT_OF_SCOPE' ? undefined : Promise.reject(error)));
+  // A member may see a payment to itself, and not the history of its sender.
+  if (!page) return checked((await call('GetReceipts', {ids: [t.id], withTransactions: true})).fates[0].transaction ?? '');
+  const [entry] = page.entries;
   if (entry?.receipt.id !== t.id) throw new Error('the transaction is not in the history of that sender.');
   return entry.transaction;
 }
