@@ -55,11 +55,21 @@ func (p *tape) count() int {
 	return len(p.waits) + p.failed
 }
 
+func (p *tape) longestGap() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.gap
+}
+
 func warns(v *Node, text string) bool {
 	return slices.ContainsFunc(v.Status().GetWarnings(), func(warning string) bool { return strings.Contains(warning, text) })
 }
 
-// It fails if a payment does. The gaps that it logs mean something on a quiet machine, and there none should be over a second.
+// No payment fails, and receipts never pause for over a second.
+//
+//gate:class quiet
+//gate:cores 4
+//gate:race never
 func TestANetworkRollsToALaterReleaseUnderLoad(t *testing.T) {
 	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 1, 1, 1)
 	next, later := buildNextRelease(t), client.NodeLeg("set", format.Text("format"), format.Uint(genesis.NewestFormat+1))
@@ -73,6 +83,9 @@ func TestANetworkRollsToALaterReleaseUnderLoad(t *testing.T) {
 	phase := func(name string) {
 		from := c.Client.Height()
 		Await(t, "more receipts", func() bool { return p.count() > 0 && c.Client.Height() > from+4 })
+		if gap := p.longestGap(); gap > time.Second {
+			t.Errorf("%s: no receipt came for %v", name, gap)
+		}
 		p.report(t, name)
 	}
 	replace := func(v *Node, program string) {
