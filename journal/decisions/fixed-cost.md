@@ -43,6 +43,11 @@ so the counts are sound and the cores are rough. Each cell is one run, with mess
 So the verdict above was wrong for short heights: bare TCP in Go is no floor, since it wakes the runtime's monitor thread as well. The floor of the packets is 3,960. Of what remains, a quarter is Go's scheduler and a fifth the kernel's sending, which on loopback includes the peer's receiving.
 The applications' sockets were left alone. The monitor also preempts goroutines, and an application may have no timer that would wake it for that.
 
+## Processors that have no core
+
+A node and its applications kept the processors that Go had given them at the start. They now follow the cores that they may use. With one core of four left, at 6,000 transactions a second, Go's scheduler took 0.034 and 0.043 cores in two runs before, and 0.024 and 0.025 after, of about 0.43 in all.
+That is 3%. It does nothing for a machine whose host takes its time, since the cores are still there.
+
 ## What is worth trying, largest first
 
 1. **Fewer calls for each height.** Each application is woken for its segment, its legs and its commit. The commit could ride on the next segment's call unless a read waits for it. Shorter heights multiply all of this row.

@@ -17,3 +17,12 @@ func threadNiceness() (int, error) {
 	priority, err := unix.Getpriority(unix.PRIO_PROCESS, unix.Gettid())
 	return 20 - priority, err
 }
+
+// allowedCores returns on how many cores the process may run now.
+func allowedCores() int {
+	var set unix.CPUSet
+	if unix.SchedGetaffinity(unix.Getpid(), &set) != nil {
+		return cores
+	}
+	return set.Count()
+}

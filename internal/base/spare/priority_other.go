@@ -4,3 +4,5 @@ package spare
 
 // lowerPriority does nothing where a priority belongs to the whole process.
 func lowerPriority() {}
+
+func allowedCores() int { return cores }

@@ -8,6 +8,9 @@ package spare
 import (
 	"runtime"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // maxThreads is how many computations can run at once, on a machine with as many cores.
@@ -18,20 +21,30 @@ const maxThreads = 8
 //
 // The first call starts the threads, and raises [runtime.GOMAXPROCS] by their number.
 func Do(compute func()) {
-	done := make(chan struct{})
-	computations() <- func() {
+	done, queue := make(chan struct{}), computations()
+	// The runtime no longer follows the cores once its number has been set. With too many processors, it wakes threads that cannot run.
+	refits.Do(func() { fit(allowedCores()) })
+	queue <- func() {
 		compute()
 		close(done)
 	}
 	<-done
 }
 
+var (
+	cores  = runtime.GOMAXPROCS(0)
+	refits = rate.Sometimes{Interval: time.Second}
+)
+
+// fit gives the runtime a processor for each core that the process may use, and one for each computation that can run on those.
+func fit(allowed int) {
+	allowed = min(allowed, cores)
+	runtime.GOMAXPROCS(allowed + min(allowed, maxThreads))
+}
+
 var computations = sync.OnceValue(func() chan<- func() {
-	cores := runtime.GOMAXPROCS(0)
-	threads := min(cores, maxThreads)
-	runtime.GOMAXPROCS(cores + threads)
 	queue := make(chan func())
-	for range threads {
+	for range min(cores, maxThreads) {
 		go serve(queue)
 	}
 	return queue
