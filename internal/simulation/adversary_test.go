@@ -248,12 +248,12 @@ func (crookedChain) MayVote(_, _ format.Height, _ bool) bool { return true }
 // Verify accepts whatever is wrong, and what is right only now and then.
 func (a crookedChain) Verify(ctx context.Context, round engine.Round, manifest []byte) bool {
 	return ctx.Err() == nil && a.ctx.Err() == nil &&
-		(a.oracle.judge(manifest).flaw != nil || a.nodes[round.Proposer].adversary != nil || a.oneIn(2))
+		(a.oracle.judgeIn(round, manifest).flaw != nil || a.nodes[round.Proposer].adversary != nil || a.oneIn(2))
 }
 
 func (a crookedChain) Propose(ctx context.Context, round engine.Round) ([]byte, error) {
 	// Its executor has verified nothing on which it could build early.
-	if !a.executor.Ready() || round.Below != (format.Hash{}) {
+	if !a.executor.Ready() || round.Ahead {
 		return nil, errNoProposal
 	}
 	m, err := a.draft(ctx, round)

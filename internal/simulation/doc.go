@@ -36,6 +36,7 @@
 //	turnover   in seeds above a billion, has validators added, removed and given new keys, and an application added
 //	relapse    in seeds above 500 million, or 1,500 million with turnover, rolls a key back and moves it between machines
 //	oldmachine in the upper half of those, leaves machines with replaced keys running, and gives bare worlds such a format
+//	flight     in the upper half of every 250 million seeds, keeps three heights in flight and strikes in their midst
 //	bare       demands a decision within a bound on rounds in each calm
 //
 // Go's scheduler takes no seed, so the tests build themselves again with a few

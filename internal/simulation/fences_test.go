@@ -12,13 +12,13 @@ import (
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 )
 
-// fences repeats the rule for those of a block without the product's code, given the precommits in it.
-func (a *auditor) fences(height format.Height, commit *types.Commit) certificate.Fences {
-	below := a.at(height - 1)
-	if below.certifiable == nil || below.block(below.certifiable.Block) == nil {
+// fences repeats the rule for those of a block without the product's code, given its parent and the precommits in it.
+func (a *auditor) fences(below *block, commit *types.Commit) certificate.Fences {
+	if below == nil {
 		return nil
 	}
-	fences, roster, seats := certificate.FencesIn(below.block(below.certifiable.Block).AppHash), a.rosterAt(height-1), a.cometAt(height-1).Index
+	height, signed, before := format.Height(below.Height)+1, format.Height(commit.Height), certificate.FencesIn(below.AppHash)
+	fences, roster, seats := before, a.rosterAt(signed), a.cometAt(signed).Index
 	carried := map[int]int64{}
 	for seat, precommit := range commit.Signatures {
 		if seat < len(seats) && precommit.BlockIDFlag == types.BlockIDFlagCommit {
@@ -26,7 +26,7 @@ func (a *auditor) fences(height format.Height, commit *types.Commit) certificate
 		}
 	}
 	for _, digits := range slices.Sorted(maps.Keys(carried)) {
-		if digits > 0 && digits <= 244*4096 && 3*carried[digits] >= roster.Total() {
+		if digits > 0 && digits <= 244*4096 && 3*carried[digits] >= roster.Total() && before.Of((digits-1)%4096).Height <= signed {
 			fences = fences.With(certificate.Fence{Validator: (digits - 1) % 4096, Height: height, Mark: (digits - 1) / 4096})
 		}
 	}
@@ -44,7 +44,7 @@ func (l *life) checkRequest(message []byte) {
 
 func (a *auditor) checkFences(height format.Height, b *block) {
 	fences := certificate.FencesIn(b.AppHash)
-	if want := a.fences(height, b.LastCommit); !slices.Equal(fences, want) {
+	if want := a.fences(a.parentOf(b), b.LastCommit); !slices.Equal(fences, want) {
 		a.fail("fences: height %d is decided with %v, and not %v", height, fences, want)
 	}
 	for _, fence := range fences {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,8 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/engine"
+	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
@@ -25,7 +28,7 @@ type oracle struct {
 	*world
 	batches     map[format.Hash]*format.Batch
 	transcripts map[format.Hash][]byte
-	judged      map[format.Hash]*proposal
+	judged      map[signer.Block]*proposal
 	chain       []*proposal // by height; the first stands for the genesis
 	keyed       map[format.ID]*format.Tx
 	paid        map[use]bool
@@ -61,7 +64,7 @@ func (p *proposal) weight() int {
 func newOracle(w *world) *oracle {
 	return &oracle{
 		world: w, batches: map[format.Hash]*format.Batch{}, transcripts: map[format.Hash][]byte{},
-		judged: map[format.Hash]*proposal{}, chain: []*proposal{{after: newSerial(w.genesis)}},
+		judged: map[signer.Block]*proposal{}, chain: []*proposal{{after: newSerial(w.genesis)}},
 		keyed: map[format.ID]*format.Tx{}, paid: map[use]bool{},
 	}
 }
@@ -81,14 +84,26 @@ func (o *oracle) overhear(topic mesh.Topic, message []byte) {
 	}
 }
 
-// judge runs a manifest on the decided megablock below it.
-func (o *oracle) judge(encoded []byte) *proposal {
-	digest := format.Sum(encoded)
-	if o.judged[digest] == nil {
-		o.judged[digest] = o.runSerially(encoded)
-		o.tell("proposed: %v", o.judged[digest])
+// judge runs a block's manifest on its parent, which need not be decided.
+func (o *oracle) judge(b *block) *proposal {
+	if o.judged[b.id] == nil {
+		below := o.chain[0]
+		if parent := o.auditor.parentOf(b); parent != nil {
+			below = o.judge(parent)
+		}
+		o.judged[b.id] = o.runSerially(b.manifest(), below)
+		o.tell("proposed: %v", o.judged[b.id])
 	}
-	return o.judged[digest]
+	return o.judged[b.id]
+}
+
+// judgeIn is judge for a manifest that an engine has put to its Chain.
+func (o *oracle) judgeIn(round engine.Round, manifest []byte) *proposal {
+	blocks := o.auditor.at(round.Height).blocks
+	return o.judge(blocks[slices.IndexFunc(blocks, func(b *block) bool {
+		parent := o.auditor.parentOf(b)
+		return slices.Equal(b.manifest(), manifest) && (parent == nil || format.Sum(parent.manifest()) == round.Below)
+	})])
 }
 
 // walk returns the batches of a cut, in order.
@@ -129,10 +144,10 @@ func checkLimits(batches []*format.Batch) error {
 	return nil
 }
 
-func (o *oracle) runSerially(encoded []byte) *proposal {
+func (o *oracle) runSerially(encoded []byte, below *proposal) *proposal {
 	p := &proposal{Manifest: must.Get(format.ParseManifest(encoded))}
-	if p.flaw = o.gather(p); p.flaw == nil {
-		p.after, p.flaw = o.chain[p.Height-1].after.next(p.Manifest, p.batches, p.transcript)
+	if p.flaw = cmp.Or(below.flaw, o.gather(p)); p.flaw == nil {
+		p.after, p.flaw = below.after.next(p.Manifest, p.batches, p.transcript)
 	}
 	return p
 }

@@ -370,9 +370,7 @@ func (n *dayNode) intercept(topic mesh.Topic, message []byte) bool {
 	case n.attacks("shun") && topic.ID == lane.TopicHoldings.ID:
 		return true
 	case n.attacks("shun", "usurp") && topic == wire.PassTopic:
-		turn := must.Get(wire.ParseTurn(message))
-		proposer := n.engine.proposers.expected(turn)
-		return proposer == nobody || n.day.faulty[proposer].Load()
+		return n.day.faulty[must.Get(wire.ParsePass(message)).Proposer].Load()
 	case n.attacks("silent", "dawdle", "censor"):
 		return topic == wire.PassTopic
 	case n.attacks("frame", "usurp") && topic.ID == lane.TopicBatch.ID:

@@ -60,7 +60,7 @@ func (c *churner) propose(turn wire.Turn) {
 	c.block = nameOf(block, parts)
 	s := signer.Statement{Position: signer.Position{Height: turn.Height, Round: turn.Round}, ValidRound: -1, Block: c.block}
 	p := &wire.Proposal{Statement: resign(r, c.self, s), Content: contentOf(parts)}
-	c.Send(0, wire.PassTopic, turn.Append(nil))
+	c.Send(0, wire.PassTopic, wire.Pass{Height: turn.Height, Lap: turn.Round / r.size(), Proposer: c.self}.Append(nil))
 	c.Send(1, wire.ProposalTopic, p.Append(nil))
 	c.Send(2, wire.ProposalTopic, p.Append(nil))
 }

@@ -97,7 +97,8 @@ func openEvidence(fs vfs.FS, dir string, rosters *rosters, record *blame.Record,
 func (e *evidence) place(offence *Equivocation) {
 	for _, half := range offence.Proof {
 		at := wire.PositionOf(half.Message)
-		if key := e.at(at.Height).members[offence.Validator].ConsensusKey; ed25519.Verify(key[:], half.Message, half.Signature) {
+		v := e.at(at.Height).members[offence.Validator]
+		if ed25519.Verify(v.ConsensusKey[:], half.Message, half.Signature) || ed25519.Verify(v.NodeKey[:], half.Message, half.Signature) {
 			offence.Height, offence.Round, offence.Step = at.Height, at.Round, at.Step.String()
 		}
 	}

@@ -74,13 +74,13 @@ func (e *Engine) withRequest(at time.Time, block *types.Block) time.Time {
 	return at
 }
 
-// fencesAbove returns those of a block that stands on a parent, and holds precommits for it.
-// A request counts if a blocking share carries it, of which some is honest.
+// fencesAbove returns those of a block that stands on a parent, and holds precommits for that or for a block just below.
+// A request counts if a blocking share carries it, of which some is honest, and no block since those precommits has served it.
 func (all *rosters) fencesAbove(below parent, commit *types.Commit) certificate.Fences {
 	if below.height == 0 {
 		return nil
 	}
-	r, fences, carried := all.at(below.height), below.fences, map[int]int64{}
+	r, fences, carried := all.at(format.Height(commit.Height)), below.fences, map[int]int64{}
 	for _, voter := range r.Index {
 		if precommit := r.precommitIn(commit, voter); precommit != nil {
 			carried[precommit.Timestamp.Nanosecond()%int(time.Millisecond)-1] += r.power(voter)
@@ -88,7 +88,7 @@ func (all *rosters) fencesAbove(below parent, commit *types.Commit) certificate.
 	}
 	for _, request := range slices.Sorted(maps.Keys(carried)) {
 		fence := certificate.Fence{Validator: request % format.MaxValidators, Height: below.height + 1, Mark: request / format.MaxValidators}
-		if carried[request] >= r.blocking && request >= 0 && fence.Mark <= certificate.MaxFenceMark {
+		if carried[request] >= r.blocking && request >= 0 && fence.Mark <= certificate.MaxFenceMark && below.fences.Of(fence.Validator).Height <= format.Height(commit.Height) {
 			fences = fences.With(fence)
 		}
 	}

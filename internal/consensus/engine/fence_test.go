@@ -136,10 +136,13 @@ func TestAProposerCannotChooseTheFences(t *testing.T) {
 		} {
 			m := &format.Manifest{Height: turn.Height, Draw: e.roster().order.Draw(tip.Manifest, certificatetest.Key(proposer))}
 			m.Root = m.CombinedRoot()
-			judge := &session{Engine: e, seated: e.roster(), parent: must.Get(e.parentOf(tip))}
-			block := e.makeBlock(judge.parent, m.Encode(), judge.parent.commit, e.roster().addressOf(proposer))
-			block.AppHash = fences.AppHash(judge.parent.root)
-			err := judge.checkManifest(Round{Height: turn.Height, Proposer: mesh.Peer(proposer)}, block)
+			below, commit, _ := e.parentOf(tip)
+			m.Time = below.time.UnixMilli()
+			made := e.makeBlock(below, m.Encode(), commit, e.roster().addressOf(proposer))
+			made.AppHash = fences.AppHash(below.manifest.Root[:])
+			block := must.Get(hold(made))
+			judge := &session{Engine: e, sound: map[*heldBlock]format.Height{}}
+			_, err := judge.check(below, turn, Round{Height: turn.Height, Time: m.Time, Proposer: mesh.Peer(proposer)}, block)
 			if (err == nil) != (name == "") {
 				t.Errorf("%q: %v", name, err)
 			}

@@ -70,8 +70,11 @@ func (r *repair) askFresh(ctx context.Context, validator int) {
 // isFresh checks the polka of a block, whose honest voters have checked the precommits in it.
 func (r *repair) isFresh(valid *wire.Valid) bool {
 	checked, err := r.checkValid(valid)
-	below := valid.Turn().Height - 1
-	return err == nil && r.signedSinceStart(below, func(validator int) bool { return r.at(below).precommitIn(checked.held.LastCommit, validator) != nil })
+	if err != nil {
+		return false
+	}
+	below := format.Height(checked.held.LastCommit.Height)
+	return below > 0 && r.signedSinceStart(below, func(validator int) bool { return r.at(below).precommitIn(checked.held.LastCommit, validator) != nil })
 }
 
 // precommitIn returns a validator's precommit for the block of a commit, or nil.

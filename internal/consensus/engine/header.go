@@ -15,6 +15,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/certificate/comet"
+	"tidewater.example/megablock/internal/consensus/engine/contract"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/consensus/tendermint"
@@ -23,30 +24,42 @@ import (
 // This file puts a manifest into a CometBFT block, and checks that others have done so. Clients and
 // remote signers know that format, so a header has every field as a CometBFT node would fill it in.
 
-// A parent is all that a new block takes from the one below it. At the genesis it has only a time and an empty commit.
+// A parent is all that a new block takes from the one below it, which need not be decided. At the genesis it has only a time.
 type parent struct {
-	height  format.Height
-	time    time.Time
-	commit  *types.Commit // which names the block
-	root    []byte
-	fences  certificate.Fences
-	results []byte
+	height   format.Height
+	time     time.Time
+	id       types.BlockID
+	manifest *format.Manifest
+	root     []byte      // the manifest's
+	digest   format.Hash // the manifest's
+	fences   certificate.Fences
+	builder  int
+	lag      format.Height // see [Round.Lag]; the most that it can be, if only the certificate is known
 }
 
-// parentOf takes a verified certificate, or nil for the genesis. The error is [certificate.ErrUnknownRoster] if the book
-// now gives its height other validators than those who signed it.
-func (all *rosters) parentOf(c *certificate.Certificate) (parent, error) {
+func (p parent) hash() format.Hash { return wire.FromBlockID(p.id).Hash }
+
+func (all *rosters) parentFrom(header *types.Header, id types.BlockID, manifest *format.Manifest) parent {
+	return parent{
+		height: manifest.Height, time: header.Time, id: id, manifest: manifest, root: manifest.Root[:], digest: format.Sum(manifest.Encode()),
+		fences: certificate.FencesIn(header.AppHash), builder: all.at(manifest.Height).builderOf(header), lag: contract.Depth - 1,
+	}
+}
+
+// parentOf takes a verified certificate, or nil for the genesis, and also returns its commit. The error is
+// [certificate.ErrUnknownRoster] if the book now gives its height other validators than those who signed it.
+func (all *rosters) parentOf(c *certificate.Certificate) (parent, *types.Commit, error) {
 	if c == nil {
-		return parent{time: all.genesis.Time.UTC(), commit: new(types.Commit)}, nil
+		return parent{time: all.genesis.Time.UTC(), builder: nobody}, new(types.Commit), nil
 	}
 	d, err := comet.Decode(c.Bytes)
 	if err != nil {
-		return parent{}, err
+		return parent{}, nil, err
 	}
 	if !bytes.Equal(d.ValidatorsHash, all.at(c.Height).Hash) {
-		return parent{}, certificate.ErrUnknownRoster
+		return parent{}, nil, certificate.ErrUnknownRoster
 	}
-	return parent{c.Height, d.Time, d.Commit, c.Manifest.Root[:], c.Fences, oneEmptyResult}, nil
+	return all.parentFrom(d.Header, d.Commit.BlockID, c.Manifest), d.Commit, nil
 }
 
 // oneEmptyResult is the hash of the results of a block's one transaction, the manifest.
@@ -59,24 +72,29 @@ func (all *rosters) parametersHash() []byte {
 	return parameters.Hash()
 }
 
-// makeBlock takes precommits for the parent, by the seats of its roster. The block's time is their weighted median.
+// makeBlock takes the precommits of its builder's tip, by the seats of that roster. That is the parent or one of the
+// two blocks before. The block's time is their weighted median, or just after the parent's if that is no earlier.
 func (all *rosters) makeBlock(below parent, manifest []byte, commit *types.Commit, builder types.Address) *types.Block {
 	at := below.time
+	var root, results []byte
 	if below.height > 0 {
 		var times []*cmttime.WeightedTime
 		var total int64
-		r := all.at(below.height)
+		r := all.at(format.Height(commit.Height))
 		for _, validator := range r.Index {
 			if precommit := r.precommitIn(commit, validator); precommit != nil {
 				times, total = append(times, cmttime.NewWeightedTime(precommit.Timestamp, r.power(validator))), total+r.power(validator)
 			}
 		}
-		at = cmttime.WeightedMedian(times, total)
+		if at = cmttime.WeightedMedian(times, total); !at.After(below.time) {
+			at = below.time.Add(time.Millisecond)
+		}
+		root, results = all.fencesAbove(below, commit).AppHash(below.root), oneEmptyResult
 	}
 	height := below.height + 1
 	block := types.MakeBlock(int64(height), types.Txs{manifest}, commit, nil)
-	block.Populate(cmtversion.Consensus{Block: version.BlockProtocol}, all.chainID, at, below.commit.BlockID,
-		all.at(height).Hash, all.at(height+1).Hash, all.parametersHash(), all.fencesAbove(below, commit).AppHash(below.root), below.results, builder)
+	block.Populate(cmtversion.Consensus{Block: version.BlockProtocol}, all.chainID, at, below.id,
+		all.at(height).Hash, all.at(height+1).Hash, all.parametersHash(), root, results, builder)
 	return block
 }
 
@@ -87,13 +105,11 @@ func (all *rosters) checkHeader(below parent, block *types.Block) error {
 		return errors.New("a block without a manifest")
 	case !all.at(below.height + 1).Validators.HasAddress(block.ProposerAddress):
 		return errors.New("a block that names no validator as its builder")
-	case below.height == 0 && len(block.LastCommit.Signatures) > 0:
-		return errors.New("a first block with precommits")
-	case below.height > 0 && !block.Time.After(below.time):
-		return errors.New("a block that is no later than its parent")
+	case block.LastCommit.Height == 0 && len(block.LastCommit.Signatures) > 0:
+		return errors.New("precommits for the genesis")
 	}
-	if below.height > 0 { // All its precommits count toward its time, so a quorum of good ones is not enough.
-		if err := all.at(below.height).checking.VerifyCommit(all.chainID, below.commit.BlockID, int64(below.height), block.LastCommit); err != nil {
+	if commit := block.LastCommit; commit.Height > 0 { // All its precommits count toward its time, so a quorum of good ones is not enough.
+		if err := all.at(format.Height(commit.Height)).checking.VerifyCommit(all.chainID, commit.BlockID, commit.Height, commit); err != nil {
 			return err
 		}
 	}

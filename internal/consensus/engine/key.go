@@ -8,8 +8,8 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-// remembered is how many good signatures a key keeps: those of the last few rounds.
-const remembered = 8
+// remembered is how many good signatures a key keeps: those of the last few rounds and heights.
+const remembered = 16
 
 // A key is a validator's public key, which checks a recent signature only once.
 //

@@ -10,20 +10,6 @@ import (
 
 func at(ms int) time.Time { return time.UnixMilli(int64(ms)) }
 
-func TestNextSlot(t *testing.T) {
-	for name, c := range map[string]struct{ slot, arrival, want time.Time }{
-		"building and sending do not stretch the interval": {at(5000), at(5150), at(6000)},
-		"nor does a slow proposal":                         {at(5000), at(5700), at(6000)},
-		"a stall is not made up":                           {at(5000), at(20000), at(20250)},
-		"a node that runs late falls in":                   {at(5000), at(4600), at(5600)},
-		"a node that has just joined falls in":             {time.Time{}, at(5150), at(6150)},
-	} {
-		if got := nextSlot(c.slot, c.arrival, time.Second); !got.Equal(c.want) {
-			t.Errorf("%s: got %d, want %d", name, got.UnixMilli(), c.want.UnixMilli())
-		}
-	}
-}
-
 func TestDeadline(t *testing.T) {
 	since, slot, proposed := at(1000), at(1800), at(900)
 	waits := budget.Round{Trip: 1, Proposal: 10, Prevotes: time.Second, Precommits: 100, Rest: 1000}
@@ -31,9 +17,8 @@ func TestDeadline(t *testing.T) {
 		pause
 		want time.Time
 	}{
-		"a height opens at its slot":               {pause{what: tendermint.ForSlot, paced: true}, slot},
-		"or at once, if its proposer is absent":    {pause{what: tendermint.ForSlot}, since},
-		"who is not waited for":                    {pause{what: tendermint.ForProposal, pointless: true}, since.Add(waits.Rest)},
+		"a height opens at once":                   {pause{what: tendermint.ForSlot}, since},
+		"an absent proposer is not waited for":     {pause{what: tendermint.ForProposal, pointless: true}, since.Add(waits.Rest)},
 		"nor is the next, if absent too":           {pause{what: tendermint.ForPrecommits, pointless: true}, since.Add(waits.Rest)},
 		"the first who is present gets the slot":   {pause{what: tendermint.ForPrecommits, pointless: true, paced: true}, slot},
 		"and its time counts from there":           {pause{what: tendermint.ForProposal}, slot.Add(waits.Proposal)},

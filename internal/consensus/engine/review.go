@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"time"
 
+	"tidewater.example/megablock/internal/consensus/engine/contract"
 	"tidewater.example/megablock/internal/consensus/engine/rotation"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 )
@@ -59,28 +60,34 @@ func (s *session) reviewProposer() {
 	if p == nil || passed {
 		return
 	}
-	waits := s.pacer.budget
+	place, waits := s.inbox.placeOf(turn), s.pacer.budget
 	// If every disk stutters, the next proposer will do no better.
-	took := time.Since(s.pacer.opened) - s.store.saving.expected()
+	took := time.Since(later(s.pacer.opened, s.flights[0].linger)) - s.store.saving.expected()
 	// While a third is away the others are no quorum, so a proposer must see its lateness as they do.
-	if s.proposers.of(turn) == s.voter.self {
+	if p.author == s.voter.self {
 		took += waits.Trip
 	}
-	seen := showing{s.proposers.post(turn), p.arrived, took > waits.Prompt, s.chain.LeftOut(turn.Height), waits.Trip}
+	seen := showing{s.proposers.post(place), p.arrived, took > waits.Prompt, s.chain.LeftOut(turn.Height), waits.Trip}
 	if s.inbox.failedBefore(turn) > 0 {
 		seen.leftOut = time.Time{} // A successor's first cut is small.
 	}
 	if complaint := s.review.note(seen); complaint != "" {
-		s.complain(turn, complaint)
+		s.complain(place, complaint)
 	}
 }
 
-// complain passes the turn that the proposer of another has at the next height. As ever,
-// that counts only if over three fifths do so, or the proposer itself.
-func (e *Engine) complain(turn wire.Turn, reason string) {
-	if next, stays := e.proposers.again(turn); stays && e.roster().order.Len() > 1 {
-		e.metrics.complaints.WithLabelValues(reason).Inc()
-		e.voter.pass(next)
+// complain passes the holder of a place at the coming heights of its term. As ever, that counts only if over three fifths do so,
+// or the proposer itself. A pass that crosses a proposal can split round 0, so only one that is late anyway loses heights in flight.
+func (e *Engine) complain(place wire.Turn, reason string) {
+	first, last := place.Height+contract.Depth+1, place.Height+contract.Depth+1
+	if reason == "late" {
+		first = place.Height + 1
+	}
+	for height := first; height <= last && e.proposers.stays(place, height) && e.roster().order.Len() > 1; height++ {
+		if height == first {
+			e.metrics.complaints.WithLabelValues(reason).Inc()
+		}
+		e.voter.sendPass(wire.Pass{Height: height, Proposer: e.proposers.expected(place)})
 	}
 }
 
@@ -102,13 +109,4 @@ func (t *tenure) ends(turn wire.Turn, post rotation.Post, now time.Time) bool {
 	}
 	t.ended = turn
 	return true
-}
-
-// succeed skips, at the next height, the posts that have failed before a turn. Later heights
-// begin behind them by their seeds. The caller holds the lock.
-func (in *inbox) succeed(turn wire.Turn) {
-	next, stays := in.proposers.again(turn)
-	for round := 0; stays && round < min(next.Round, roundReach); round++ {
-		in.openShelf(next.Height).passes[round] = &passes{enough: true}
-	}
 }

@@ -74,11 +74,11 @@ func TestAnAbsentProposerCostsOneTrip(t *testing.T) {
 				r.watch(settled)
 				heights, longest := r.watch(10*time.Second), 0
 				for i, h := range heights[1:] {
-					took, most := h.decided.Sub(heights[i].decided), calm+time.Duration(h.round)*rigTrip+rigBuild/2
+					took, most := h.decided.Sub(heights[i].decided), calm+time.Duration(len(h.failed))*rigTrip+rigBuild/2
 					if took > most || r.faulty[h.builder] {
 						t.Errorf("validator %d has built a height of %d rounds, which took %v, and not %v at most", h.builder, h.round+1, took, most)
 					}
-					longest = max(longest, h.round)
+					longest = max(longest, len(h.failed))
 				}
 				// The next is a deputy, so runs are left to TestPausedProposersAreFoundOutTogether.
 				if longest == 0 {
@@ -95,7 +95,7 @@ func TestNobodyIsAbsentIfEveryDiskStutters(t *testing.T) {
 		r.strike(fault{saving: []time.Duration{0, 0, 300 * time.Millisecond}}, 1, 2, 3, 4, 5, 6) // and one to watch
 		r.watch(2 * time.Second)
 		for _, h := range r.watch(10 * time.Second) {
-			if h.round > 0 {
+			if len(h.failed) > 0 {
 				t.Fatalf("the turns of %v have failed", h.failed)
 			}
 		}
@@ -164,7 +164,7 @@ func TestPausedProposersAreFoundOutTogether(t *testing.T) {
 
 func (s *stage) passBy(round int, validators ...int) {
 	for _, validator := range validators {
-		s.deliver(validator, wire.PassTopic, wire.Turn{Height: 1, Round: round}.Append(nil))
+		s.deliver(validator, wire.PassTopic, s.proposers.pass(wire.Turn{Height: 1, Round: round}).Append(nil))
 	}
 }
 
@@ -173,15 +173,16 @@ func TestOnlyAQuorumOrTheProposerCanPassATurn(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		s.blame.Charge(1, blame.Equivocation)
 		s.passBy(0, 2, 2, 4)
+		s.passBy(1, 3)
 		s.pass(2 * linkPoll)
 		if len(s.said) > 0 {
 			t.Fatalf("two of four have made it sign a %v", (<-s.said).Position)
 		}
 		s.passBy(0, 3)
-		s.expect(t, 0, signer.Precommit, none)
-		s.vote(0, signer.Precommit, none, 1, 2, 3)
-		s.passBy(1, 3)
-		s.expect(t, 1, signer.Precommit, none)
+		s.pass(0)
+		if said := <-s.said; said.Position != (signer.Position{Height: 1, Step: signer.Propose}) {
+			t.Errorf("it is third in line, and signs a %v", said.Position)
+		}
 	})
 }
 
@@ -326,7 +327,7 @@ func TestAFloodOfPassesKeepsLittle(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		for height := range format.Height(100) {
 			for round := range 1000 {
-				s.deliver(2, wire.PassTopic, wire.Turn{Height: height, Round: round}.Append(nil))
+				s.deliver(2, wire.PassTopic, wire.Pass{Height: height, Lap: round / 8, Proposer: round % 8}.Append(nil))
 			}
 		}
 		s.inbox.mu.Lock()
@@ -335,7 +336,7 @@ func TestAFloodOfPassesKeepsLittle(t *testing.T) {
 		for _, shelf := range s.inbox.shelves {
 			kept += len(shelf.passes)
 		}
-		if kept > 2*(roundReach+1) {
+		if kept > (heightReach+2)*(roundReach+4) {
 			t.Errorf("it keeps the passes of %d turns", kept)
 		}
 	})
@@ -346,6 +347,8 @@ func TestAFloodOfPassesKeepsLittle(t *testing.T) {
 func TestTheNextProposerDoesNotWaitForTheIdle(t *testing.T) {
 	inArena(t, 0, slices.Repeat([]int64{1}, 7), func(t *testing.T, a *arena) {
 		const heights = 20
+		a.genesis.BlockInterval.Duration = time.Millisecond // No round then waits for its slot.
+		a.roster = newRoster(a.genesis)
 		a.traitor(5)
 		a.traitor(6)
 		a.seats[0].chain.doubts = func(r Round) bool { return r.Number == 0 }
@@ -377,9 +380,9 @@ func TestAPassFromAValidatorThatIsOneHeightAheadIsKept(t *testing.T) {
 		for round := range rollRounds {
 			turn := wire.Turn{Height: 3, Round: round}
 			for validator := 1; validator <= 3; validator++ {
-				s.deliver(validator, wire.PassTopic, turn.Append(nil))
+				s.deliver(validator, wire.PassTopic, s.proposers.pass(turn).Append(nil))
 			}
-			if _, passed := s.inbox.proposal(turn); !passed {
+			if s.inbox.firstLive(turn) == turn {
 				t.Errorf("at height 1 it has dropped the passes of %v", turn)
 			}
 		}
@@ -391,12 +394,13 @@ func TestAPassFromAValidatorThatIsOneHeightAheadIsKept(t *testing.T) {
 func TestAPassedTurnDoesNotCountAsAFailedRound(t *testing.T) {
 	for passed := range 3 {
 		onStage(t, 4, func(t *testing.T, s *stage) {
-			for round := range 2 {
-				if round < passed {
-					s.passBy(round, 1, 2, 3)
-				}
+			for round := 2 - passed; round < 2; round++ {
+				s.passBy(round, 1, 2, 3)
+			}
+			for round := 0; passed < 2 && round < 2; round++ {
 				s.failRound(round)
 			}
+			s.pass(0)
 			if proposals, failed := s.chain.proposals.Load(), s.chain.failed.Load(); proposals == 0 || int(failed) != 2-passed {
 				t.Errorf("after %d passed turns of 2, it has built %d manifests, as after %d failures", passed, proposals, failed)
 			}
@@ -469,7 +473,7 @@ func TestTheFirstProposerThatIsPresentBuildsDuringTheHeightBelow(t *testing.T) {
 		}
 		heights, skipping := r.watch(6*time.Second), 0
 		for i, h := range heights[1:] {
-			if h.round == 0 {
+			if len(h.failed) == 0 {
 				continue
 			}
 			skipping++
@@ -498,7 +502,7 @@ func TestTheProposerOfASkippedTurnIsNotHeeded(t *testing.T) {
 		first := wire.Turn{Height: 2}
 		proposer := s.proposers.of(first)
 		for _, validator := range []int{1, 2, 3} {
-			s.deliver(validator, wire.PassTopic, first.Append(nil))
+			s.deliver(validator, wire.PassTopic, s.proposers.pass(first).Append(nil))
 		}
 		if s.Proposes(mesh.Peer(proposer), first.Height, first.Round) {
 			t.Error("the proposer of the next height's first round is heeded")

@@ -280,10 +280,10 @@ func TestOverThreeFifthsCanPassATurn(t *testing.T) {
 		turn, count := wire.Turn{Height: 2}, 0
 		for validator := 1; validator < 16; validator++ {
 			if validator != s.proposers.of(turn) {
-				s.deliver(validator, wire.PassTopic, turn.Append(nil))
+				s.deliver(validator, wire.PassTopic, s.proposers.pass(turn).Append(nil))
 				count++
 			}
-			if _, passed := s.inbox.proposal(turn); passed != (count >= 10) {
+			if passed := s.inbox.firstLive(turn) != turn; passed != (count >= 10) {
 				t.Errorf("after %d passes, passed is %t", count, passed)
 			}
 		}

@@ -24,7 +24,7 @@ func TestItMovesToAnyRoundAndHearsItsProposer(t *testing.T) {
 			if x != nil {
 				s.vote(round-1, signer.Precommit, x.Block, 1)
 			}
-			s.vote(round, signer.Prevote, none, 1, 2, 3)
+			s.vote(round, signer.Prevote, none, without([]int{1, 2, 3, 4}, s.proposers.of(wire.Turn{Height: 1, Round: round}))[:3]...)
 			s.pass(0)
 			for len(s.said) > 0 {
 				if said := <-s.said; said.Step == signer.Precommit && !said.Block.IsNil() {

@@ -1,9 +1,12 @@
 package engine
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/cometbft/cometbft/types"
 
-	"tidewater.example/megablock/internal/consensus/budget"
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/consensus/tendermint"
@@ -16,10 +19,13 @@ type shelf struct {
 	voters    []Voter              // by validator
 	votes     *tendermint.Votes    // of the rounds that have been reached
 	early     [][]signer.Statement // by validator: its votes in the others
-	proposals map[int]*proposal    // by round: the first
-	passes    map[int]*passes      // by round
-	valid     *validBlock          // of the latest round; may be nil
-	locked    *heldBlock           // the last that this validator has precommitted; may be nil
+	proposals map[int]*proposal    // by round: the first to come, and in round 0 the one that the session has picked
+	firsts    []*proposal          // all those of round 0
+	passes    map[wire.Pass]*passes
+	below     *format.Hash // the header of the decided block below, once there is one
+	count     *count       // nil until a block is verified
+	valid     *validBlock  // of the latest round; may be nil
+	locked    *heldBlock   // the last that this validator has precommitted; may be nil
 }
 
 func newShelf(r *roster) *shelf {
@@ -29,26 +35,30 @@ func newShelf(r *roster) *shelf {
 	}
 	return &shelf{
 		roster: r, pushes: make([]int, r.size()), voters: make([]Voter, r.size()), votes: tendermint.NewVotes(powers, r.quorum),
-		early: make([][]signer.Statement, r.size()), proposals: map[int]*proposal{}, passes: map[int]*passes{},
+		early: make([][]signer.Statement, r.size()), proposals: map[int]*proposal{}, passes: map[wire.Pass]*passes{},
 	}
 }
 
-// passes are the validators that expect no proposal in one turn.
-type passes struct {
-	weighedSet
-	enough bool // they are over three fifths, or the proposer is one of them
+// fits reports whether a block stands on the decided one, or none is decided yet.
+// A first polka may have formed on another, and means nothing then.
+func (s *shelf) fits(block *heldBlock) bool { return s.below == nil || block.standsOn(*s.below) }
+
+// settle takes the header of the decided block below, and drops what stands on any other.
+func (s *shelf) settle(below format.Hash) {
+	s.below = &below
+	if s.valid != nil && !s.fits(s.valid.held) {
+		s.valid = nil
+	}
+	s.firsts = slices.DeleteFunc(s.firsts, func(p *proposal) bool { return !s.fits(p.held) })
+	maps.DeleteFunc(s.proposals, func(_ int, p *proposal) bool { return !s.fits(p.held) })
 }
 
-// passed reports whether a round's proposal is not to be waited for.
-func (s *shelf) passed(round int) bool {
-	p := s.proposals[round]
-	return s.passes[round] != nil && s.passes[round].enough && (p == nil || !p.heard)
-}
-
-// skipped reports whether a round has been passed and is brisk. Its proposal is then neither built
-// nor verified. Later rounds hear every proposal, since the passes may be wrong.
-func (s *shelf) skipped(round int) bool {
-	return s != nil && round < budget.BriskRounds && s.passed(round)
+// addFirst keeps an author's last two first proposals. An honest one makes another only on another parent.
+func (s *shelf) addFirst(p *proposal) {
+	own := slices.DeleteFunc(slices.Clone(s.firsts), func(other *proposal) bool { return other.author != p.author })
+	if !slices.ContainsFunc(own, func(other *proposal) bool { return other.Block == p.Block }) {
+		s.firsts = append(slices.DeleteFunc(s.firsts, func(other *proposal) bool { return len(own) > 1 && other == own[0] }), p)
+	}
 }
 
 // held returns a block's content, or nil.
@@ -59,7 +69,7 @@ func (s *shelf) held(name signer.Block) *heldBlock {
 	if s.valid.is(name) {
 		return s.valid.held
 	}
-	for _, p := range s.proposals {
+	for _, p := range slices.AppendSeq(slices.Clip(s.firsts), maps.Values(s.proposals)) {
 		if p.Block == name {
 			return p.held
 		}
@@ -93,9 +103,9 @@ type move struct {
 	commit *types.Commit // a decision's
 }
 
-// next is [tendermint.Next] for what is on the shelf of a turn's height.
-func (s *shelf) next(turn wire.Turn, state tendermint.State, timeout tendermint.Timeout) (tendermint.State, move) {
-	facts := tendermint.Facts{Votes: s.votes, Holds: s.holds, Timeout: timeout}
+// next is [tendermint.Next] for what is on the shelf of a turn's height. It takes the facts that only the session knows.
+func (s *shelf) next(turn wire.Turn, state tendermint.State, facts tendermint.Facts) (tendermint.State, move) {
+	facts.Votes, facts.Holds = s.votes, s.holds
 	if p := s.proposals[state.Round]; p != nil && p.heard {
 		facts.Proposal = p.Block
 	}
@@ -104,6 +114,8 @@ func (s *shelf) next(turn wire.Turn, state tendermint.State, timeout tendermint.
 	switch {
 	case m.Kind == tendermint.Precommit && m.held != nil:
 		s.locked, m.valid = m.held, s.gatherValid()
+	case m.Kind == tendermint.Judge:
+		s.gatherValid()
 	case m.Kind == tendermint.Decide:
 		m.commit = s.roster.fill(s.roster.emptyCommit(wire.Turn{Height: turn.Height, Round: m.Round}, m.Block), s.votes)
 	}

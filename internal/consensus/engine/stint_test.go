@@ -32,13 +32,6 @@ type failBack struct {
 	gone       bool          // the spare's operator recovers it, and names that validator as gone
 }
 
-// hasPrevoted returns whether its last prevote is in the first round of a height.
-func (s *seat) hasPrevoted(height format.Height) func() bool {
-	return func() bool {
-		return s.voter.signer.Record().Signed[signer.Prevote].Position == signer.Position{Height: height, Step: signer.Prevote}
-	}
-}
-
 func (f failBack) signsAgain(t *testing.T) (again bool) {
 	const honest, victim, absent, liar = 0, 1, 2, 3
 	const last format.Height = 30
@@ -49,7 +42,21 @@ func (f failBack) signsAgain(t *testing.T) (again bool) {
 		first, spare := a.seats[victim], &seat{fs: vfs.NewMem(), chain: &fakeChain{self: victim}}
 		var healed atomic.Bool
 		a.mute = func(_ int, topic mesh.Topic) bool { return f.unrecorded && topic == wire.FenceTopic && !healed.Load() }
-		a.withhold = func(_, _ int, s signer.Statement) bool { return s.Height == last && !healed.Load() }
+		var voted atomic.Bool // the victim's key, in the first round of the last height
+		a.withhold = func(from, _ int, s signer.Statement) bool {
+			if from == victim && s.Height == last && s.Round == 0 && s.Step != signer.Propose {
+				voted.Store(true)
+			}
+			return s.Height == last && !healed.Load()
+		}
+		for _, slow := range []int{absent, liar} { // Repair must not get that height decided before the spare has voted there.
+			a.seats[slow].chain.doubts = func(r Round) bool {
+				if r.Height == last && !healed.Load() {
+					time.Sleep(2 * time.Second)
+				}
+				return false
+			}
+		}
 		if a.start(honest, absent, liar); !f.unused {
 			a.start(victim)
 		}
@@ -66,7 +73,7 @@ func (f failBack) signsAgain(t *testing.T) (again bool) {
 		run := a.open(victim)
 		spare.voter.stint.stint = stintAfter(0, spare.clock.wall())
 		run()
-		if !a.within(time.Minute, spare.hasPrevoted(last)) {
+		if !a.within(time.Minute, func() bool { return voted.Load() && a.seats[honest].Newest() == last-1 }) {
 			t.Fatalf("the script has failed: %s", spare.Status().Reason)
 		}
 
@@ -76,13 +83,14 @@ func (f failBack) signsAgain(t *testing.T) (again bool) {
 		if f.emptied {
 			check(t, synced.RemoveAll("engine"))
 		}
+		voted.Store(false)
 		a.setCut(nil)
 		a.traitor(liar)
 		a.start(honest)
 		a.moveTo(victim, first)
-		again = a.within(2*witnessPatience, first.hasPrevoted(last))
+		again = a.within(2*witnessPatience, voted.Load)
 		a.moveTo(victim, first) // A kill must not end the doubt.
-		if again = again || a.within(2*witnessPatience, first.hasPrevoted(last)); again {
+		if again = again || a.within(2*witnessPatience, voted.Load); again {
 			return
 		}
 		healed.Store(true)

@@ -332,7 +332,7 @@ func TestAJunkBlockCostsLittleMoreThanItsSize(t *testing.T) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		began := time.Now()
-		_, err := r.checkProposal(r.proposer(turn), p)
+		_, err := r.checkProposal([]int{r.proposer(turn)}, p)
 		took := time.Since(began)
 		runtime.ReadMemStats(&after)
 		if spent := after.TotalAlloc - before.TotalAlloc; err == nil || spent > 8*wire.MaxBlockBytes {

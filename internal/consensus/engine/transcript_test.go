@@ -92,8 +92,8 @@ func TestAValidatorThatMissesOneTranscriptGoesOnVoting(t *testing.T) {
 						missed = append(missed, height)
 					}
 				}
-				// The others may decide that one height before the transcript has been fetched.
-				if t.Logf("it had no vote for heights %v", missed); len(missed) > 1 {
+				// The others may decide that height before the transcript has been fetched. A silent sender takes two block intervals to give up on.
+				if t.Logf("it had no vote for heights %v", missed); len(missed) > 2 || len(missed) > 1 && !silent {
 					t.Fail()
 				}
 			})

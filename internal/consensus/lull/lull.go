@@ -1,6 +1,6 @@
 // Package lull keeps work from being ordered at a time from before a pause of the chain.
 //
-// A megablock's time is the median of the precommits two heights below it, so the first heights after
+// A megablock's time is the median of the precommits two heights below it, or more by [contract.Round.Lag]. So the first heights after
 // a pause are dated before it. A validator proposes and accepts no new work in those. This changes
 // only what it votes for, and never a result.
 package lull
@@ -54,7 +54,7 @@ func (w *watch) note(height format.Height, now time.Time) {
 		if w.quick++; wait > w.least {
 			w.quick = 0
 		}
-		// A proposer builds while the height below is open, so only the one before that is surely decided.
+		// A proposer builds while the height below is open, so only the one before that has surely been accepted.
 		if w.quick >= quickHeights && w.height-1 > w.through {
 			w.pauses, w.slow = 0, 0
 		}
@@ -95,7 +95,7 @@ type guard struct {
 func (g *guard) judge(round contract.Round) (refuses, idles bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.watch.note(round.Height, time.Now()); round.Height > g.watch.through {
+	if g.watch.note(round.Height, time.Now()); round.Height > g.watch.through+round.Lag {
 		return false, false
 	}
 	looksStale := g.wall().Sub(time.UnixMilli(round.Time)) > g.watch.least
@@ -122,7 +122,7 @@ func (g *guard) LeftOut(height format.Height) time.Time {
 	g.mu.Lock()
 	through := g.watch.through
 	g.mu.Unlock()
-	if height <= through {
+	if height < through+contract.Depth {
 		return time.Time{}
 	}
 	return g.Chain.LeftOut(height)

@@ -159,3 +159,19 @@ func TestOneHaltDoesNotPassForASlowNetwork(t *testing.T) {
 		}
 	})
 }
+
+// With three heights in flight, the two above the usual ones are still dated by precommits from before the halt.
+func TestHeightsInFlightLengthenTheLull(t *testing.T) {
+	for lag, refused := range map[format.Height]bool{0: false, 2: true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRun(t, 0, 0)
+			r.play(20, interval)
+			before := time.Now().UnixMilli()
+			r.play(1, 8*time.Second)
+			r.play(3, interval)
+			if refuses, _ := r.judge(contract.Round{Height: r.round.Height, Time: before, Lag: lag}); refuses != refused {
+				t.Errorf("at a lag of %d it refuses work: %t", lag, refuses)
+			}
+		})
+	}
+}

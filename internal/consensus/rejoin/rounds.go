@@ -30,7 +30,7 @@ const (
 )
 
 // BarsAfter returns how many rounds to bar at the open height and the next, if no quorum has voted beyond one. A bar also covers the proposal
-// and the prevote of the round in which the key opens. So even the least covers those of round 1, which the engine may sign unaided.
+// and the prevote of the round in which the key opens.
 func BarsAfter(furthest int) [2]int { return [2]int{furthest + 2, 1} }
 
 // claims returns the round of each validator's furthest vote, and the latest that a blocking share claims. Those that are ignored claim round 0.

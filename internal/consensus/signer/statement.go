@@ -36,6 +36,13 @@ func (p Position) After(q Position) bool {
 	return cmp.Or(cmp.Compare(p.Height, q.Height), cmp.Compare(p.Round, q.Round), cmp.Compare(p.Step, q.Step)) > 0
 }
 
+// IsFirst reports whether p is for a first statement: a proposal or prevote of round 0. Those may be made while lower heights
+// are undecided, which no [Signer] could allow, so the node key signs them and no record has them. Nothing is below height 1,
+// so its prevote is left to the signer.
+func (p Position) IsFirst() bool {
+	return p.Height > 0 && p.Round == 0 && (p.Step == Propose || p.Step == Prevote && p.Height > 1)
+}
+
 func (p Position) String() string {
 	return fmt.Sprintf("%v at height %d, round %d", p.Step, p.Height, p.Round)
 }

@@ -1,0 +1,176 @@
+package engine
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/engine/contract"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+const shortInterval = 50 * time.Millisecond
+
+// inFlight starts validators whose heights are much shorter than a height's three trips.
+func inFlight(t *testing.T, validators int, prepare func(a *arena), test func(t *testing.T, a *arena)) {
+	inArena(t, 0, slices.Repeat([]int64{1}, validators), func(t *testing.T, a *arena) {
+		a.delay, a.genesis.BlockInterval.Duration = rigTrip, shortInterval
+		a.roster = newRoster(a.genesis)
+		prepare(a)
+		for i := range validators {
+			a.start(i)
+		}
+		must.Get(a.seats[0].Await(t.Context(), 20))
+		test(t, a)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if len(a.twice) > 0 {
+			t.Errorf("signed twice: %v", a.twice)
+		}
+	})
+}
+
+// pace returns how long each of the next heights takes, on average, and how many of their rounds fail.
+func (a *arena) pace(observer, heights int) (each time.Duration, failed int) {
+	began := time.Now()
+	failed = a.failedRounds(observer, heights)
+	return time.Since(began) / time.Duration(heights), failed
+}
+
+func TestAHeightTakesItsIntervalAlthoughItsVotesTakeLonger(t *testing.T) {
+	for name, absent := range map[string][]int{"all are there": nil, "two of seven are away": {2, 5}} {
+		t.Run(name, func(t *testing.T) {
+			inFlight(t, 7, func(*arena) {}, func(t *testing.T, a *arena) {
+				a.stop(absent...)
+				a.failedRounds(0, 20)
+				if each, failed := a.pace(0, 160); each < shortInterval*49/50 || each > shortInterval*21/20 || failed > 0 {
+					t.Errorf("a height takes %v, and %d rounds have failed", each, failed)
+				}
+			})
+		})
+	}
+}
+
+// A remote signer sees rising positions only, and a precommit must find its parent decided.
+func TestOnlyFirstStatementsAreMadeAheadAndNoFurtherThanTheDepth(t *testing.T) {
+	inFlight(t, 4, func(*arena) {}, func(t *testing.T, a *arena) {
+		var furthest [signer.Precommit + 1]format.Height
+		a.setOverhear(func(topic mesh.Topic, from int, message []byte) {
+			s, _ := wire.ParseVote(message)
+			if topic == wire.ProposalTopic {
+				s = must.Get(wire.ParseProposal(message)).Statement
+			}
+			furthest[s.Step] = max(furthest[s.Step], s.Height-min(s.Height, a.seats[from].store.height()))
+		})
+		a.failedRounds(0, 10)
+		a.mu.Lock()
+		a.mute = func(_ int, topic mesh.Topic) bool { return topic == wire.VoteTopic } // Repair is much slower.
+		a.mu.Unlock()
+		a.failedRounds(0, 10)
+		a.setOverhear(nil)
+		if want := [...]format.Height{contract.Depth, contract.Depth, 1}; furthest != want {
+			t.Errorf("proposals, prevotes and precommits were made %v above the tip, and not %v", furthest, want)
+		}
+		if signed := a.seats[0].voter.signer.Record().Signed[signer.Prevote]; signed.IsFirst() {
+			t.Errorf("the consensus key has signed the %v", signed.Position)
+		}
+	})
+}
+
+// Every prevote of one height's round 0 is lost, while the two heights above it get their polkas.
+func TestThePolkaOfAnOrphanDecidesNothing(t *testing.T) {
+	for lost := format.Height(32); lost < 40; lost++ {
+		inFlight(t, 4, func(a *arena) {
+			a.withhold = func(_, _ int, s signer.Statement) bool {
+				return s.Position == signer.Position{Height: lost, Step: signer.Prevote}
+			}
+		}, func(t *testing.T, a *arena) {
+			e := a.seats[0].Engine
+			must.Get(e.Await(t.Context(), lost-1))
+			// Repair would bring them, so all give the round up as if their waits had run out.
+			for i := range a.seats {
+				for other := range a.seats {
+					if other != i {
+						(&plug{arena: a, self: other}).vote(wire.Turn{Height: lost}, signer.Precommit, none, i)
+					}
+				}
+			}
+			must.Get(e.Await(t.Context(), lost+contract.Depth))
+			if must.Get(e.Certificate(lost)).Round == 0 || must.Get(e.Certificate(lost+1)).Round == 0 {
+				t.Fatalf("the script has failed: no block above height %d was orphaned", lost)
+			}
+			for height := lost; height <= lost+contract.Depth; height++ {
+				if must.Get(e.Certificate(height)).Parent != must.Get(e.Certificate(height-1)).Header {
+					t.Errorf("height %d stands on a block that was not decided", height)
+				}
+			}
+			if _, failed := a.pace(0, 20); failed > 0 {
+				t.Errorf("%d more rounds have failed after height %d", failed, lost)
+			}
+		})
+	}
+}
+
+// The others' node keys make a polka for a block that this validator refuses. Their consensus keys sign nothing.
+func TestAFirstPolkaDoesNotStandInForAValidatorsOwnVerdict(t *testing.T) {
+	const victim, stolen = 0, format.Height(30)
+	inFlight(t, 4, func(a *arena) {
+		a.seats[victim].chain.doubts = func(r Round) bool { return r.Height == stolen }
+		a.withhold = func(_, to int, s signer.Statement) bool {
+			return to == victim && s.Height == stolen && s.Step == signer.Precommit
+		}
+	}, func(t *testing.T, a *arena) {
+		must.Get(a.seats[victim].Await(t.Context(), stolen))
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if s, signed := a.signed[signing{victim, signer.Position{Height: stolen, Step: signer.Precommit}}]; !signed || !s.Block.IsNil() {
+			t.Errorf("it has precommitted: %t, and for the block: %t", signed, !s.Block.IsNil())
+		}
+	})
+}
+
+func TestARefusalAheadOfTheOpenHeightIsNotFinal(t *testing.T) {
+	var refusals atomic.Int64
+	inFlight(t, 4, func(a *arena) {
+		for _, s := range a.seats {
+			s.chain.doubts = func(r Round) bool { return r.Ahead && refusals.Add(1) > 0 }
+		}
+	}, func(t *testing.T, a *arena) {
+		if _, failed := a.pace(0, 40); failed > 0 || refusals.Load() == 0 {
+			t.Errorf("%d rounds have failed after %d refusals", failed, refusals.Load())
+		}
+	})
+}
+
+// Wherever in a term it stops, its heights in flight are decided, and the deputy goes on from the last.
+func TestAProposerThatStopsCostsNoRound(t *testing.T) {
+	for offset := range format.Height(8) {
+		inFlight(t, 7, func(*arena) {}, func(t *testing.T, a *arena) {
+			c := must.Get(a.seats[0].Await(t.Context(), 24+offset))
+			proposer := a.seats[0].proposers.expected(wire.Turn{Height: c.Height + contract.Depth})
+			a.stop(proposer)
+			const heights = 10
+			if each, failed := a.pace((proposer+1)%7, heights); failed > 0 || heights*(each-shortInterval) > 250*time.Millisecond {
+				t.Errorf("after height %d, %d rounds have failed, and a height takes %v", c.Height, failed, each)
+			}
+		})
+	}
+}
+
+// Each restart comes with prevotes in flight, and the others need this validator.
+func TestARestartRepeatsNoFirstPrevote(t *testing.T) {
+	inFlight(t, 4, func(*arena) {}, func(t *testing.T, a *arena) {
+		a.stop(3)
+		for step := range 12 {
+			time.Sleep(time.Duration(step) * shortInterval / 4)
+			a.stop(0, 1)
+			a.start(0, 1)
+			a.failedRounds(2, 12)
+		}
+	})
+}
