@@ -4,6 +4,7 @@ package ledger
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -67,6 +68,22 @@ func Postings(actor format.Address, call format.Call, before, after format.Purse
 		return nil, nil
 	}
 	return nil, fmt.Errorf("this release does not know what the ledger's %s does to balances", call.Method)
+}
+
+// Taken returns what an applied leg took from its purse, for a reader that has the leg's output and not its purses.
+// It fails for a deposit of "all" under rules 0, which had no outputs.
+func Taken(call format.Call, output format.Output) (format.Purse, error) {
+	if call.Method != "deposit" || len(call.Args) != 3 {
+		return format.Purse{}, nil
+	}
+	amount := call.Args[2]
+	if _, events, _ := output.Decode(); len(events) == 1 && len(events[0].Args) == 2 { // It is the event took.
+		amount = events[0].Args[1]
+	}
+	if amount.Kind != format.KindUint {
+		return format.Purse{}, errors.New("only its megablock shows how much that deposit took")
+	}
+	return format.Purse{}.WithAmount(call.Args[1].Data, amount.Uint), nil
 }
 
 // Opening returns an account's balances at genesis, by asset.

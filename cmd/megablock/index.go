@@ -1,12 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -45,6 +47,7 @@ type indexFlags struct {
 	database databaseFlag
 	first    uint64
 	once     bool
+	accounts []string
 }
 
 func (c *cli) indexCommand() *cobra.Command {
@@ -63,6 +66,7 @@ func (c *cli) indexCommand() *cobra.Command {
 	f.database.register(cmd)
 	cmd.Flags().Lookup("timeout").Usage = "how long to wait for the nodes and the database at the start"
 	cmd.Flags().Uint64Var(&f.first, "first-height", 0, "begin a new index at this `height`, and not at 1")
+	cmd.Flags().StringSliceVar(&f.accounts, "account", nil, "begin a new index with only the histories of these `accounts`, as a member that is no auditor must")
 	// Off by default, so the index stays current. Turn it on in a job that runs now and then. See journal/decisions/sql-index.md.
 	cmd.Flags().BoolVar(&f.once, "once", false, "exit at the height that the network has now")
 	return cmd
@@ -109,6 +113,10 @@ func beginIndex(ctx context.Context, s *session, db *sqlindex.Database, f indexF
 	case !fresh && f.first != 0 && format.Height(f.first) != progress.First:
 		return 0, fmt.Errorf("this index began at height %d: leave out --first-height, or name another database", progress.First)
 	}
+	accounts, err := f.indexedAccounts(ctx, s, db, fresh)
+	if err != nil {
+		return 0, err
+	}
 	if err := s.awaitNodes(ctx); err != nil {
 		return 0, err
 	}
@@ -122,14 +130,48 @@ func beginIndex(ctx context.Context, s *session, db *sqlindex.Database, f indexF
 		return 0, fmt.Errorf("--first-height: there is no height %d yet: the newest is %d", first, height)
 	}
 	for {
-		_, err := s.Megablock(ctx, false, client.ReadOptions{Height: first})
+		err := s.tryIndexing(ctx, first, accounts)
 		if err == nil {
-			return height, db.Create(ctx, first)
+			return height, db.Create(ctx, first, accounts...)
+		} else if client.IsOutOfScope(err) {
+			return 0, fmt.Errorf("%w: name your own accounts with --account", err)
 		}
 		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Unheard == 0 || !wait.Sleep(ctx, startRetry) {
 			return 0, fmt.Errorf("height %d: %w: name an archive with --node, or choose a later --first-height", first, err)
 		}
 	}
+}
+
+// indexedAccounts returns those that --account names, in order. An index that has begun keeps its own.
+func (f indexFlags) indexedAccounts(ctx context.Context, s *session, db *sqlindex.Database, fresh bool) (accounts []format.Address, _ error) {
+	for _, name := range f.accounts {
+		account, err := s.readAccount(name)
+		if err != nil {
+			return nil, fmt.Errorf("--account: %w", err)
+		}
+		accounts = append(accounts, account.Address())
+	}
+	slices.SortFunc(accounts, func(a, b format.Address) int { return bytes.Compare(a[:], b[:]) })
+	if accounts = slices.Compact(accounts); fresh || accounts == nil {
+		return accounts, nil
+	}
+	kept, err := db.Accounts(ctx)
+	if err == nil && !slices.Equal(kept, accounts) {
+		err = errors.New("this index began with other accounts, or with all: leave out --account, or name another database")
+	}
+	return accounts, err
+}
+
+// tryIndexing reads the first height as the indexer will.
+func (s *session) tryIndexing(ctx context.Context, first format.Height, accounts []format.Address) error {
+	if accounts == nil {
+		_, err := s.Megablock(ctx, false, client.ReadOptions{Height: first})
+		return err
+	}
+	for _, err := range s.Watch(ctx, accounts, first, client.ReadOptions{}) {
+		return err
+	}
+	return nil
 }
 
 // startRetry is how often an indexer that starts looks for nodes that are down.

@@ -16,8 +16,8 @@ import (
 
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/api/apicodec"
+	"tidewater.example/megablock/internal/api/credential"
 	"tidewater.example/megablock/internal/base/printable"
-	"tidewater.example/megablock/internal/base/usertext"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -27,7 +27,7 @@ const maxStatusBytes = 1 << 20
 type prober struct {
 	urls    []string
 	tls     *tls.Config
-	tokens  map[string]string    // by canonical URL
+	tokens  credential.Tokens
 	callers []connect.HTTPClient // one for each URL
 	genesis *genesis.Genesis     // if set, the one that the nodes must report
 	// renew, if set, asks the network for its validators' URLs.
@@ -38,10 +38,10 @@ var errOtherGenesis = errors.New("it has another genesis than this home")
 
 func newProber(urls []string, flags dialFlags) (p prober, err error) {
 	p.urls = urls
-	if p.tls, err = flags.tls(); err != nil {
+	if p.tls, err = flags.credential().TLS(); err != nil {
 		return p, err
 	}
-	if p.tokens, err = flags.loadTokens(); err != nil {
+	if p.tokens, err = flags.credential().LoadTokens(); err != nil {
 		return p, err
 	}
 	err = p.connect(nil)
@@ -58,18 +58,13 @@ func (p *prober) connect(protocols *http.Protocols) error {
 	transport := &http.Transport{Protocols: protocols, TLSClientConfig: config, DisableCompression: true, MaxResponseHeaderBytes: apicodec.MaxHeaderBytes}
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse } // or a token might follow
 	for _, url := range p.urls {
-		caller, err := apicodec.WithToken(&http.Client{Transport: transport, CheckRedirect: stay}, url, p.token(url))
+		caller, err := apicodec.WithToken(&http.Client{Transport: transport, CheckRedirect: stay}, url, p.tokens.For(url))
 		if err != nil {
 			return fmt.Errorf("%s: %w", url, err)
 		}
 		p.callers = append(p.callers, caller)
 	}
 	return nil
-}
-
-func (p prober) token(url string) string {
-	canonical, _ := usertext.CanonicalURL(url) // one that is not valid has no token
-	return p.tokens[canonical]
 }
 
 func (p prober) probe(ctx context.Context) networkStatus {

@@ -3,8 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,7 +19,7 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/usertext"
+	"tidewater.example/megablock/internal/api/credential"
 	"tidewater.example/megablock/internal/node/config"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
@@ -73,7 +71,7 @@ func (f *dialFlags) register(cmd *cobra.Command) {
 // urls returns the nodes that were named, or else the validators.
 func (f *dialFlags) urls(roster genesis.Roster) (urls []string) {
 	for _, node := range f.nodes {
-		urls = append(urls, withScheme(strings.TrimSpace(node)))
+		urls = append(urls, credential.WithScheme(strings.TrimSpace(node)))
 	}
 	if urls != nil {
 		return urls
@@ -84,67 +82,8 @@ func (f *dialFlags) urls(roster genesis.Roster) (urls []string) {
 	return urls
 }
 
-func withScheme(node string) string {
-	if !strings.Contains(node, "://") {
-		return "http://" + node
-	}
-	return node
-}
-
-func (f *dialFlags) tls() (*tls.Config, error) {
-	config := new(tls.Config)
-	if f.cert != "" {
-		pem, err := usertext.ReadFile(f.cert)
-		if err != nil {
-			return nil, fmt.Errorf("--cert: %w", err)
-		}
-		pair, err := tls.X509KeyPair(pem, pem)
-		if err != nil {
-			return nil, fmt.Errorf("--cert: %w", err)
-		}
-		config.Certificates = []tls.Certificate{pair}
-	}
-	if f.ca == "" {
-		return config, nil
-	}
-	pem, err := usertext.ReadFile(f.ca)
-	if err != nil {
-		return nil, err
-	}
-	config.RootCAs = x509.NewCertPool()
-	if !config.RootCAs.AppendCertsFromPEM(pem) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", f.ca)
-	}
-	return config, nil
-}
-
-// loadTokens returns the tokens by canonical URL. They come from a file, since other users can read a command's arguments.
-func (f *dialFlags) loadTokens() (map[string]string, error) {
-	if f.tokens == "" {
-		return nil, nil
-	}
-	text, err := usertext.ReadFile(f.tokens)
-	if err != nil {
-		return nil, err
-	}
-	tokens := map[string]string{}
-	for i, line := range strings.Split(string(text), "\n") {
-		switch words := strings.Fields(line); len(words) {
-		case 0:
-		case 2:
-			url, err := usertext.CanonicalURL(withScheme(words[0]))
-			if _, taken := tokens[url]; taken {
-				err = errors.New("has a token already")
-			}
-			if err != nil {
-				return nil, fmt.Errorf("%s, line %d: the node %w", f.tokens, i+1, err)
-			}
-			tokens[url] = words[1]
-		default:
-			return nil, fmt.Errorf("%s, line %d: want a URL and a token", f.tokens, i+1)
-		}
-	}
-	return tokens, nil
+func (f *dialFlags) credential() credential.Files {
+	return credential.Files{CA: f.ca, Certificate: f.cert, Tokens: f.tokens, Flag: "--cert"}
 }
 
 func loadGenesis(home config.Home) (*genesis.Genesis, error) {
@@ -178,9 +117,9 @@ func openSession(home config.Home, flags dialFlags) (*session, error) {
 	if s.prober, err = newProber(flags.urls(options.Roster()), flags); err != nil {
 		return nil, err
 	}
-	options.TLS, options.Token = s.prober.tls, s.prober.token
+	options.TLS, options.Token = s.prober.tls, s.prober.tokens.For
 	for _, url := range flags.urls(nil) { // Without any, the client follows the validators.
-		options.Endpoints = append(options.Endpoints, client.Endpoint{URL: url, Token: s.prober.token(url)})
+		options.Endpoints = append(options.Endpoints, client.Endpoint{URL: url, Token: s.prober.tokens.For(url)})
 	}
 	s.Client, err = client.New(options)
 	return s, err

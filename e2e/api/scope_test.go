@@ -337,9 +337,10 @@ func TestAMemberReadsItsOwnBusiness(t *testing.T) {
 	home := config.Home(c.ClientHome())
 	Check(t, keyfile.Save(home.AccountKeyFile("rival"), rival))
 	Check(t, os.WriteFile(home.Path("tokens"), []byte("http://"+c.node.API+" rival\n"), 0o600))
-	run := func(args ...string) string {
-		return Run(t, append(args, "--home", string(home), "--tokens", home.Path("tokens"), "--node", "http://"+c.node.API, "--timeout", Patience.String())...)
+	with := func(args ...string) []string {
+		return append(args, "--home", string(home), "--tokens", home.Path("tokens"), "--node", "http://"+c.node.API, "--timeout", Patience.String())
 	}
+	run := func(args ...string) string { return Run(t, with(args...)...) }
 	WantText(t, run("tx", "--from", "rival", "--reference", "1", "ledger withdraw USD 5, exchange deposit @rival USD all"), "applied")
 	WantText(t, run("tx", "--from", "rival", "--dry-run", "ledger transfer @"+alice.String()+" USD 5"), "account @rival")
 	WantText(t, run("receipt", opened.ID.String()), "escrow open 6000")
@@ -348,6 +349,15 @@ func TestAMemberReadsItsOwnBusiness(t *testing.T) {
 	WantText(t, run("history", "@rival"), "ledger transfer", "exchange deposit")
 	WantText(t, run("reference", "@rival", "1"), "applied")
 	WantText(t, run("status"), "live")
+
+	c.apply(c.bank, SignedBy(Alice, client.Leg("ledger", "withdraw", usd, format.Uint(70)), client.Leg("ledger", "deposit", address.Value(), usd, format.Text("all"))))
+	RunFailing(t, "name your own accounts with --account", with("index", "--once")...)
+	RunFailing(t, "is not in this credential's scope", with("index", "--once", "--account", "@"+alice.String())...)
+	run("index", "--once", "--account", "@rival")
+	run("tx", "--from", "rival", "ledger burn USD 2")
+	run("index", "--once")
+	WantText(t, run("statement", "@rival", "--json"), `"reconciled":true`, `"0.000070"`, `"0.001063"`)
+	RunFailing(t, "only the accounts that --account named", with("statement", "@"+alice.String())...)
 
 	// A stream ends when its account leaves the scope.
 	stream := must.Get(c.service("rival").Watch(ctx, connect.NewRequest(&apiv1.WatchRequest{Accounts: address[:], FromHeight: 1})))

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/megablock/evm/internal/gateway"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/api/credential"
 	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/base/usertext"
 )
@@ -31,6 +32,7 @@ type gatewayFlags struct {
 	home, instance, dir, key string
 	listen, tokens, tls      string
 	nodes                    []string
+	member                   credential.Files
 	access                   gateway.Access
 	gasPrice                 uint64
 }
@@ -48,6 +50,10 @@ func parseGatewayFlags(args []string) (f gatewayFlags, _ error) {
 	flags.StringVar(&f.dir, "dir", "", "the `directory` for its index (default HOME/gateways/INSTANCE)")
 	flags.StringVar(&f.key, "key", "", "the `file` of the key that pays for envelopes (default DIR/payer.key, which is made if it is missing)")
 	flags.Func("node", "the `URLs` of the nodes to use, in place of all validators", list(&f.nodes))
+	flags.StringVar(&f.member.CA, "node-ca", "", "a PEM `file` of the certificates to trust for nodes that serve https")
+	flags.StringVar(&f.member.Certificate, "node-cert", "", "a PEM `file` of its certificate and key as a member of the nodes")
+	flags.StringVar(&f.member.Tokens, "node-tokens", "", "a `file` of its tokens as a member: on each line, a node's URL and the token for it")
+	f.member.Flag = "--node-cert"
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:8545", "the `address` for HTTP and WebSocket")
 	flags.StringVar(&f.tls, "tls", "", "a PEM `file` of its certificate and key, to serve https")
 	flags.StringVar(&f.tokens, "tokens", "", "a `file` with an access token on each line")
@@ -138,8 +144,16 @@ func runGateway(ctx context.Context, args []string) error {
 	if network.Genesis, err = genesis.Load(filepath.Join(f.home, "genesis.json")); err != nil {
 		return err
 	}
+	if network.TLS, err = f.member.TLS(); err != nil {
+		return err
+	}
+	tokens, err := f.member.LoadTokens()
+	if err != nil {
+		return err
+	}
+	network.Token = tokens.For
 	for _, url := range f.nodes {
-		network.Endpoints = append(network.Endpoints, client.Endpoint{URL: url})
+		network.Endpoints = append(network.Endpoints, client.Endpoint{URL: url, Token: tokens.For(url)})
 	}
 	config := gateway.Config{
 		Instance: f.instance, Dir: filepath.Join(f.dir, "index"), GasPrice: new(big.Int).SetUint64(f.gasPrice),

@@ -93,7 +93,7 @@ func (d *Database) Progress(ctx context.Context) (p Progress, err error) {
 		return p, fmt.Errorf("the table progress is not an index's: %w", err)
 	case genesis != d.genesis.String():
 		return p, fatal{fmt.Errorf("the database holds the index of another network, whose genesis is %.12s: name another database", genesis)}
-	case found != layout:
+	case found != layout && found != layoutOfAccounts:
 		return p, fatal{fmt.Errorf("the index has layout %d, which a later release wrote: upgrade this program", found)}
 	}
 	return p, d.dialect.checkNames(ctx, d.db)
@@ -113,11 +113,15 @@ func (d *Database) AwaitProgress(ctx context.Context) (Progress, error) {
 	}
 }
 
-// Create makes an empty index that will begin at a height. It fails if any of its tables' names is taken.
-func (d *Database) Create(ctx context.Context, first format.Height) error {
+// Create makes an empty index that will begin at a height, of some accounts or else of everything. It fails if any of its tables' names is taken.
+func (d *Database) Create(ctx context.Context, first format.Height, accounts ...format.Address) error {
+	all, version := append(tables[:], progressTable), layout
+	if len(accounts) > 0 {
+		all, version = append(all, accountsTable), layoutOfAccounts
+	}
 	return d.transact(ctx, func(_ *sql.Conn, tx *sql.Tx) error {
 		var statements []string
-		for _, t := range append(tables[:], progressTable) {
+		for _, t := range all {
 			statements = append(statements, d.dialect.create(t))
 		}
 		for _, index := range indexes {
@@ -128,7 +132,12 @@ func (d *Database) Create(ctx context.Context, first format.Height) error {
 				return fmt.Errorf("create the index: %w", err)
 			}
 		}
-		_, err := tx.ExecContext(ctx, "INSERT INTO progress VALUES ($1, $2, $3, $4)", d.genesis.String(), layout, int64(first), int64(first)-1)
+		for _, account := range accounts {
+			if _, err := tx.ExecContext(ctx, "INSERT INTO indexed_accounts VALUES ($1)", account.String()); err != nil {
+				return err
+			}
+		}
+		_, err := tx.ExecContext(ctx, "INSERT INTO progress VALUES ($1, $2, $3, $4)", d.genesis.String(), version, int64(first), int64(first)-1)
 		return err
 	})
 }

@@ -30,6 +30,7 @@ const (
 // A Chain gives verified answers. See [client.Client].
 type Chain interface {
 	Megablocks(ctx context.Context, transactions bool, o client.ReadOptions) iter.Seq2[*client.Megablock, error]
+	Watch(ctx context.Context, accounts []format.Address, from format.Height, o client.ReadOptions) iter.Seq2[*client.Activity, error]
 	Roots(ctx context.Context, o client.ReadOptions) (*client.Certificate, error)
 	Terms(ctx context.Context, o client.ReadOptions) (*client.Terms, error)
 	Schema(ctx context.Context, application string, o client.ReadOptions) (*client.Schema, error)
@@ -76,7 +77,7 @@ func (d *Database) Follow(ctx context.Context, chain Chain, until format.Height,
 		if refusal := refusalOf(err); refusal.Code == apiv1.ErrorCode_ERROR_CODE_PRUNED && refusal.Unheard == 0 {
 			return fmt.Errorf("%w: name an archive with --node, or begin a new index at a later --first-height", err)
 		}
-		if _, ends := errors.AsType[fatal](err); ends || err == nil || ctx.Err() != nil {
+		if _, ends := errors.AsType[fatal](err); ends || err == nil || ctx.Err() != nil || client.IsOutOfScope(err) {
 			return err
 		}
 		log.Warn("indexing is held up", "error", err)
@@ -100,12 +101,20 @@ func (x *indexer) follow(ctx context.Context) error {
 	if x.until != 0 && progress.Last >= x.until {
 		return nil
 	}
+	accounts, err := x.Accounts(ctx)
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	ready := make(chan *batch, aheadHeights)
 	var unread error // is kept from the group, so that what was read before it is still written
 	group.Go(func() error {
 		defer close(ready)
-		unread = x.read(ctx, progress.Last+1, below, ready)
+		if accounts != nil {
+			unread = x.watch(ctx, progress, accounts, ready)
+		} else {
+			unread = x.read(ctx, progress.Last+1, below, ready)
+		}
 		return nil
 	})
 	group.Go(func() error {

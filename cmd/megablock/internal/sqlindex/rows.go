@@ -39,11 +39,16 @@ type place struct{ height, position int64 }
 // schemas returns an application's verified schema, which is empty if it has none.
 type schemas func(application string) (*schema.Schema, error)
 
+// newBatch returns that of one height, with no transactions yet.
+func newBatch(height format.Height, c *client.Certificate) *batch {
+	b := &batch{first: height, last: height}
+	b.add(megablocks, int64(height), time.UnixMilli(c.Manifest.Time).UTC(), c.Manifest.Root.String())
+	return b
+}
+
 // rowsOf returns the rows of a megablock that has its transactions.
 func rowsOf(block *client.Megablock, schemaOf schemas) (*batch, error) {
-	b, at := &batch{first: block.Height, last: block.Height}, place{height: int64(block.Height)}
-	manifest := block.Certificate.Manifest
-	b.add(megablocks, at.height, time.UnixMilli(manifest.Time).UTC(), manifest.Root.String())
+	b, at := newBatch(block.Height, block.Certificate), place{height: int64(block.Height)}
 	lists := slices.Concat([][]client.Settled{block.Unrun}, block.Singles, [][]client.Settled{block.Bundles})
 	for i, list := range lists {
 		for j := range list {
@@ -116,6 +121,12 @@ func (b *batch) addLeg(at place, s *client.Settled, leg int, purses []format.Pur
 	}
 	if application != ledger.App.Name || s.Outcome.Status != format.Applied {
 		return nil
+	}
+	if purses == nil { // It is a single, or an index of accounts has no transcript.
+		var err error
+		if before, err = ledger.Taken(call, s.Outputs.Of(leg)); err != nil {
+			return err
+		}
 	}
 	postings, err := ledger.Postings(actor, call, before, after)
 	for number, p := range postings {

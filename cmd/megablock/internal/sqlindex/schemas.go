@@ -35,9 +35,14 @@ func newSchemaBook(chain Chain, log *slog.Logger) *schemaBook {
 }
 
 func (s *schemaBook) rowsOf(ctx context.Context, block *client.Megablock) (*batch, error) {
+	return s.rowsBy(ctx, block.Height, func(schemaOf schemas) (*batch, error) { return rowsOf(block, schemaOf) })
+}
+
+// rowsBy gives a function the schemas of a height. Any failure is fatal, but that to fetch one.
+func (s *schemaBook) rowsBy(ctx context.Context, height format.Height, rows func(schemas) (*batch, error)) (*batch, error) {
 	var unfetched error
-	b, err := rowsOf(block, func(application string) (described *schema.Schema, _ error) {
-		described, unfetched = s.at(ctx, block.Height, application)
+	b, err := rows(func(application string) (described *schema.Schema, _ error) {
+		described, unfetched = s.at(ctx, height, application)
 		return described, unfetched
 	})
 	if err != nil && unfetched == nil {

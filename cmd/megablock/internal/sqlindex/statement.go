@@ -76,7 +76,10 @@ func (d *Database) Statement(ctx context.Context, chain Chain, g *genesis.Genesi
 	if err := d.cover(ctx, s); err != nil {
 		return nil, err
 	}
-	var err error
+	err := d.checkCovers(ctx, account)
+	if err != nil {
+		return nil, err
+	}
 	if s.Certificate, err = d.confirm(ctx, chain, s.Last); errors.Is(err, errVoid) {
 		return nil, err
 	} else if err != nil {
