@@ -20,6 +20,13 @@ The ledger's transfers are [postings](postings.md): they are rehearsed on all co
 Neither is needed. Only an order changes a policy, and a single has an empty purse, so a policy is constant during a segment. A rehearsal therefore reads it straight from the segment's base.
 Each call remembers its assets' policies, so an asset without one costs a comparison of names. An asset with one costs a read for each account, on all cores.
 
+`BenchmarkBuild -txs 10000 -builds 15`, three times each on three cores of a busy machine, in microseconds a transaction. No asset had a policy, and both builds took two passes.
+
+| | Before | After |
+|---|---|---|
+| A proposal's serial path | 8.9, 8.0, 6.8 | 8.5, 8.0, 7.8 |
+| The applications' CPU, mean | 13.4, 13.7, 14.2 | 13.5, 14.7, 14.2 |
+
 A leg that is barred is rejected only once its method has succeeded. So `Give` needs no error, no method has to pass one on, and no code depends on the place of a check among the steps.
 
 ## What counts as moving
