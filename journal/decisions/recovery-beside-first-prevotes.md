@@ -49,6 +49,9 @@ so that is beyond a recovery's bound, and was so before. The operator's page now
 
 The deeper search of `stints` first ended in a double prevote that the code cannot make: the model kept only a peer's last fence, and hid an earlier one from a machine whose tip lay between the two. It now keeps all.
 
+With the rules taken out of the real engine, the simulation found a double first prevote after 3 seeds without the memo's note and after 11 without the quiet heights, and a broken lock after 746 without the spent round.
+The first two are among its planted bugs. It had not missed the second lock when it was stopped after three minutes, so that rests on the model and `TestARecoveredKeyTakesALockAtItsSecondHeightToo`.
+
 **Not searched:** two first polkas, an unattended recovery over both heights at once, and that the second lock ends in calm.
 
 **Not mended.** A recovered key locks on a first polka without having executed its block. So thieves of two thirds of the node keys could have keys that recover just then prevote any block.
