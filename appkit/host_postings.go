@@ -188,15 +188,15 @@ func (n *entry) ahead(keyBytes int) trie.Size {
 // post takes a chunk through the third step. It reports false if the draft has ended.
 func (e *execution) post(r *rehearsal) bool {
 	var buffer protocol.ItemBuffer
-	start := 0
+	start, outputs := 0, 0
 	for i, single := range r.singles.All() {
 		item := &r.items[i]
 		if item.posted = item.posted && e.postSingle(r, start, item.end, single); item.posted {
-			e.singles.SetOutput(r.first+i, item.output)
+			e.singles.SetOutputs(r.first+i, r.outputs[outputs:item.outputsEnd]...)
 		} else if !e.runSingle(r.first+i, buffer.One(single)) {
 			return false
 		}
-		start = item.end
+		start, outputs = item.end, item.outputsEnd
 	}
 	return true
 }
@@ -206,6 +206,7 @@ func (e *execution) postSingle(r *rehearsal, start, end int, single protocol.Sin
 	b := e.book
 	before, ahead := e.size(), b.ahead
 	b.undo = b.undo[:0]
+	grown := before // by every posting that adds bytes, which bounds what any one of several legs adds
 	inDraft := false
 	defer func() {
 		if applied || inDraft { // A panic there is the kit's own trouble.
@@ -230,11 +231,16 @@ func (e *execution) postSingle(r *rehearsal, start, end int, single protocol.Sin
 		if n.record == nil || n.fields != &fields[0] || !p.changes.apply(int(p.argument), n.record, after) {
 			return false
 		}
-		b.undo, b.ahead = append(b.undo, savedEntry{n, *n}), b.ahead.Minus(n.ahead(keyBytes))
+		was := n.ahead(keyBytes)
+		b.undo, b.ahead = append(b.undo, savedEntry{n, *n}), b.ahead.Minus(was)
 		n.record, n.last, n.bytes = after, p, int32(numbersBytes(fields, after))
-		b.ahead = b.ahead.Plus(n.ahead(keyBytes))
+		now := n.ahead(keyBytes)
+		b.ahead, grown.Bytes = b.ahead.Plus(now), grown.Bytes+max(now.Bytes-was.Bytes, 0)
 	}
 	after := e.size()
+	if single.Joined {
+		after = grown
+	}
 	most, bounded := single.Growth()
 	return sizeLimit(max(before.Bytes, after.Bytes)) <= e.runner.limit && (!bounded || checkGrowth(before, after, 0, most) == nil)
 }

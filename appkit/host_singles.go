@@ -20,13 +20,19 @@ func (e *execution) runSingles(singles *protocol.Singles) {
 
 // runSingle runs one of the flat form, and stores its result. It reports false if the draft has ended.
 func (e *execution) runSingle(index int, item *protocol.Item) bool {
-	e.result = protocol.Result{}
-	if _, rejection := e.runLeg(item, item.Legs[0]); rejection != nil {
-		e.singles.Reject(index, rejection.Code, rejection.Reason)
+	if e.result = (protocol.Result{}); !isAlone(item) {
+		e.runJoined(item)
+		e.singles.SetOutputs(index, e.result.Outputs...)
+	} else if _, rejection := e.runLeg(item, item.Legs[0]); rejection != nil {
+		e.result.Code, e.result.Reason = rejection.Code, rejection.Reason
+	} else {
+		e.singles.SetOutputs(index, e.runner.output())
+	}
+	if e.result.Code != "" {
+		e.singles.Reject(index, e.result.Leg, e.result.Code, e.result.Reason)
 		return e.endSingle(false)
 	}
 	e.singles.SetEffects(index, e.result.Effects)
-	e.singles.SetOutput(index, e.runner.output())
 	return e.endSingle(true)
 }
 

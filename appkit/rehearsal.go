@@ -19,16 +19,16 @@ type rehearsal struct {
 
 	items    []rehearsed
 	postings []posting
+	outputs  []format.Output // of each leg
 	kinds    []changes
 	keys     []byte
 	numbers  []uint64 // each posting's record after it
 	values   []byte   // the encodings of those that are their key's last
 }
 
-// A rehearsed single has the postings from the end of the one before.
+// A rehearsed single has the postings and the outputs from the ends of the one before.
 type rehearsed struct {
-	end    int
-	output format.Output
+	end, outputsEnd int
 	// posted says that its postings stand for it. It is cleared if the single has to run after all.
 	posted bool
 }
@@ -74,26 +74,38 @@ const maxRehearsedBytes = 256 << 10
 func (r *rehearsal) run(like *runner, draft *store.Draft) {
 	r.draft = draft
 	r.runner = runner{app: like.app, height: like.height, now: like.now, rules: like.rules, limit: like.limit, leg: r.runner.leg}
-	var buffer protocol.ItemBuffer
+	var (
+		buffer protocol.ItemBuffer
+		last   rehearsed
+	)
 	for _, single := range r.singles.All() {
-		item := rehearsed{end: len(r.postings)}
-		if leg := &r.runner.leg; len(r.keys)+len(r.numbers)*int(numberBytes) < maxRehearsedBytes {
-			_, rejection := r.runner.runLeg(r, *single.Sender, buffer.One(single).Legs[0], true)
-			// A method that has recovered from the meter's panic leaves that empty.
-			if rejection == nil && leg.budget > 0 && leg.prepaid == 0 && !leg.due {
-				item = rehearsed{len(r.postings), r.runner.output(), true}
-			}
+		if last.posted = len(r.keys)+len(r.numbers)*int(numberBytes) < maxRehearsedBytes && r.rehearse(buffer.One(single)); last.posted {
+			last.end, last.outputsEnd = len(r.postings), len(r.outputs)
 		}
-		r.items, r.postings = append(r.items, item), r.postings[:item.end]
+		r.items, r.postings, r.outputs = append(r.items, last), r.postings[:last.end], r.outputs[:last.outputsEnd]
 	}
+}
+
+// rehearse reports whether a single's postings stand for it.
+func (r *rehearsal) rehearse(item *protocol.Item) bool {
+	var rejection *Rejection
+	r.outputs, _, rejection = r.runner.passPurse(item, r.outputs, func(in protocol.Leg) (format.Purse, *Rejection) {
+		purse, rejection := r.runner.runLeg(r, item.Sender, in, isAlone(item))
+		// A method that has recovered from the meter's panic leaves that empty.
+		if leg := &r.runner.leg; rejection == nil && (leg.budget == 0 || leg.prepaid > 0 || leg.due) {
+			rejection = errMeter
+		}
+		return purse, rejection
+	})
+	return rejection == nil
 }
 
 // reset lets go of all that belongs to the request.
 func (r *rehearsal) reset() {
-	clear(r.items)
+	clear(r.outputs[:cap(r.outputs)])
 	clear(r.postings[:cap(r.postings)])
 	for _, kind := range r.kinds {
 		kind.reset()
 	}
-	*r = rehearsal{items: r.items[:0], postings: r.postings[:0], kinds: r.kinds, keys: r.keys[:0], numbers: r.numbers[:0], values: r.values[:0]}
+	*r = rehearsal{items: r.items[:0], outputs: r.outputs[:0], postings: r.postings[:0], kinds: r.kinds, keys: r.keys[:0], numbers: r.numbers[:0], values: r.values[:0]}
 }

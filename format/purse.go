@@ -46,6 +46,14 @@ type Purse struct {
 // IsEmpty reports whether the purse holds neither coins nor obligations.
 func (p Purse) IsEmpty() bool { return len(p.Coins)+len(p.Obligations) == 0 }
 
+// Leftover returns the rejection of a last leg that leaves the purse, which is not empty.
+func (p Purse) Leftover() (code, reason string) {
+	if len(p.Obligations) > 0 {
+		return CodeUnpaidObligation, "an obligation to " + p.Obligations[0].Issuer + " is left in the purse"
+	}
+	return CodePurseNotEmpty, p.Coins[0].Asset + " is left in the purse"
+}
+
 // Equal reports whether two purses hold the same.
 func (p Purse) Equal(q Purse) bool {
 	return slices.Equal(p.Coins, q.Coins) && slices.Equal(p.Obligations, q.Obligations)

@@ -21,6 +21,7 @@ var knownTags = map[Tag]string{
 	TagHeights:        "heights",
 	TagEarlierHeights: "earlier_heights",
 	TagPrograms:       "programs",
+	TagJoins:          "joins",
 }
 
 // BindsClients reports whether a client must understand the addition. Nodes must understand all.

@@ -107,6 +107,12 @@ func Changes(old, next *Charter) (lines []string) {
 		switch root := next.HeightRoot(tag); tag {
 		case TagHeights: // Every charter has another.
 		case TagPrograms: // Each application has its line.
+		case TagJoins:
+			for part, tenant := range next.Applications {
+				if joins := next.JoinsLegs(part); joins != old.JoinsLegs(part) {
+					say("%s runs a payment of several legs as %s", tenant.Name, map[bool]string{true: "a single", false: "a bundle"}[joins])
+				}
+			}
 		case TagEarlierHeights:
 			say("clients take heights %d to %d by the root %s", root.First, root.Last, root.Hash)
 		default:

@@ -86,6 +86,26 @@ func Taken(call format.Call, output format.Output) (format.Purse, error) {
 	return format.Purse{}.WithAmount(call.Args[1].Data, amount.Uint), nil
 }
 
+// Purses returns the purse after each leg of an applied transaction that called only the ledger. If that ran as a single, no transcript has them.
+func Purses(legs []format.Leg) []format.Purse {
+	var purse format.Purse
+	purses := make([]format.Purse, len(legs))
+	for i, leg := range legs {
+		switch call, _ := format.ParseCall(leg.Call); {
+		case call.Method == "withdraw" && len(call.Args) == 2:
+			name := call.Args[0].Data
+			purse = purse.WithAmount(name, purse.Amount(name)+call.Args[1].Uint)
+		case call.Method == "deposit" && len(call.Args) == 3 && call.Args[2].Kind == format.KindUint:
+			name := call.Args[1].Data
+			purse = purse.WithAmount(name, purse.Amount(name)-call.Args[2].Uint)
+		case call.Method == "deposit" && len(call.Args) == 3:
+			purse = purse.WithAmount(call.Args[1].Data, 0)
+		}
+		purses[i] = purse
+	}
+	return purses
+}
+
 // Opening returns an account's balances at genesis, by asset.
 func Opening(g *network.Genesis, account format.Address) (map[string]uint64, error) {
 	var config Config

@@ -48,7 +48,7 @@ func (s *session) explain(ctx context.Context, r *client.Receipt, tx *format.Tx)
 		lacking string
 		charge  chargeView
 	)
-	if (tx == nil || tx.IsBundle()) && r.Outcome.Status <= format.Rejected {
+	if (tx == nil || tx.IsBundle() && r.Part == format.NodePart) && r.Outcome.Status <= format.Rejected {
 		inspecting, cancel := context.WithTimeout(ctx, explainFor)
 		defer cancel()
 		if details, err := s.Inspect(inspecting, r, tx == nil, client.ReadOptions{}); client.IsOutOfScope(err) {

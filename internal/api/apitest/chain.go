@@ -286,13 +286,16 @@ func (c *Chain) run(segment *order.Segment) *format.SegmentResults {
 		if results.List[i].ID = tx.ID; tx.Legs[0].App == Sink {
 			continue
 		}
+		item := protocol.Item{Sender: tx.Sender(), Single: true}
+		for _, leg := range tx.Legs {
+			item.Legs = append(item.Legs, protocol.Leg{Call: leg.Call})
+		}
 		response := must.Get(c.host.Execute(context.Background(), protocol.ExecuteRequest{
-			Parent: c.version, Height: segment.Ordered, Time: segment.Time, Rules: 1,
-			Items: []protocol.Item{{Sender: tx.Sender(), Single: true, Legs: []protocol.Leg{{Call: tx.Legs[0].Call}}}},
+			Parent: c.version, Height: segment.Ordered, Time: segment.Time, Rules: 1, Items: []protocol.Item{item},
 		}))
 		results.List[i].Outputs = response.Results[0].Outputs
 		if c.version = response.Version; response.Results[0].Code != "" {
-			results.List[i].Outcome = format.Reject(0, response.Results[0].Code, response.Results[0].Reason)
+			results.List[i].Outcome = format.Reject(int(response.Results[0].Leg), response.Results[0].Code, response.Results[0].Reason)
 		}
 	}
 	return results

@@ -28,6 +28,7 @@ var checks = []check{
 	{"proofs", checkProofs},
 	{"snapshots", checkWayBack},
 	{"flat", checkFlat},
+	{"joins", checkJoins},
 	{"rules", checkRules},
 }
 
@@ -103,6 +104,40 @@ func checkFlat(t *trial) {
 	got := b.execute(request)
 	got.Results = got.List()
 	t.same(got, want, "the flat form")
+}
+
+// checkJoins runs the sample calls as the legs of one single, and in another copy as a node would find that bundle: one more leg at a time.
+func checkJoins(t *trial) {
+	a, b := t.start("a"), t.start("b")
+	t.skipUnless(a.began.Joins, "it does not take joined legs")
+	samples := slices.Concat(t.Calls, t.Calls)[:min(2*len(t.Calls), format.MaxLegs)]
+	for _, calls := range [][][]byte{samples, {t.Calls[0], garbage[0]}} {
+		joined, bundle := protocol.Item{Sender: t.Sender, Single: true}, protocol.Item{Sender: t.Sender}
+		for _, call := range calls {
+			joined.Legs = append(joined.Legs, protocol.Leg{Call: call})
+		}
+		var (
+			want  protocol.ExecuteResponse
+			purse format.Purse
+		)
+		for _, call := range calls {
+			bundle.Legs = append(bundle.Legs, protocol.Leg{Call: call, Purse: purse})
+			if want = a.execute(t.request(a.began.Version, 1, []protocol.Item{bundle})); want.Results[0].Code != "" {
+				break
+			}
+			purse = want.Results[0].Purses[len(bundle.Legs)-1]
+		}
+		result := &want.Results[0]
+		if result.Code == "" && !purse.IsEmpty() {
+			result.Code, result.Reason = purse.Leftover()
+			bundle.Undo = true
+			want.Root = a.execute(t.request(a.began.Version, 1, []protocol.Item{bundle})).Root
+		}
+		if result.Purses = nil; result.Code != "" {
+			result.Leg, result.Outputs = uint8(len(bundle.Legs)-1), nil
+		}
+		t.same(b.execute(t.request(b.began.Version, 1, []protocol.Item{joined})), want, "joined legs")
+	}
 }
 
 func checkCommit(t *trial) {

@@ -204,7 +204,7 @@ func (t *trial) same(got, want protocol.ExecuteResponse, what string) {
 	t.require(len(got.Results) == len(want.Results), "%s: %d results, not %d", what, len(got.Results), len(want.Results))
 	for n, g := range got.Results {
 		w := want.Results[n]
-		t.require(g.Code == w.Code && g.Reason == w.Reason && slices.EqualFunc(g.Purses, w.Purses, format.Purse.Equal) && slices.Equal(g.Outputs, w.Outputs),
+		t.require(g.Code == w.Code && g.Reason == w.Reason && g.Leg == w.Leg && slices.EqualFunc(g.Purses, w.Purses, format.Purse.Equal) && slices.Equal(g.Outputs, w.Outputs),
 			"%s: item %d is %s, and elsewhere %s", what, n, describe(g), describe(w))
 	}
 	t.require(got.Root == want.Root, "%s: the root is %s, not %s", what, got.Root, want.Root)

@@ -97,7 +97,7 @@ func (s server) info(ctx context.Context, _ *pb.InfoRequest) (*pb.InfoResponse, 
 		described = info.Schema[:]
 	}
 	return &pb.InfoResponse{
-		Name: info.Name, Release: info.Release, Context: info.Context, Flat: info.Flat,
+		Name: info.Name, Release: info.Release, Context: info.Context, Flat: info.Flat, Joins: info.Joins,
 		Bundles: info.Bundles, Proofs: info.Proofs, Snapshots: info.Snapshots, ManyKeys: info.ManyKeys, Ranges: info.Ranges,
 		Version: uint64(info.Version), Height: uint64(info.Height), Root: info.Root[:],
 		DurableHeight: uint64(info.Durable), OldestHeight: uint64(info.Oldest),

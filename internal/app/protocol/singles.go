@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"tidewater.example/megablock/format"
 	encoding "tidewater.example/megablock/internal/base/codec"
@@ -19,6 +20,7 @@ type Singles struct {
 	count   int
 	data    []byte
 	bounded bool // some have a LegGrowth
+	joined  int  // how many have several legs, at most
 }
 
 // typicalSingleBytes is about a transfer's sender and call.
@@ -35,19 +37,42 @@ func (s *Singles) Len() int {
 	return s.count
 }
 
-// Add appends a copy of a single. Its growth is [Item.LegGrowth].
+// Add appends a copy of a single of one leg. Its growth is [Item.LegGrowth].
 func (s *Singles) Add(sender format.Address, growth *uint64, call []byte) {
-	var bound uint64
-	if growth != nil {
-		bound, s.bounded = *growth+1, true
+	s.data = encoding.AppendBytes(s.begin(sender, growth, false), call)
+}
+
+// AddTx appends a transaction that runs as a single, with the growth that it has bought.
+func (s *Singles) AddTx(tx *format.Tx) {
+	if !tx.IsBundle() {
+		s.Add(tx.Actor(0), Bought(tx), tx.Legs[0].Call)
+		return
 	}
-	s.count, s.data = s.count+1, encoding.AppendBytes(encoding.AppendUint(append(s.data, sender[:]...), bound), call)
+	legs := make([]byte, 0, 512)
+	for i, leg := range tx.Legs {
+		actor := tx.Actor(i)
+		legs = encoding.AppendBytes(append(legs, actor[:]...), leg.Call)
+	}
+	s.data = encoding.AppendBytes(s.begin(tx.Actor(0), Bought(tx), true), legs)
+}
+
+// begin returns the data with all of another single but its call.
+func (s *Singles) begin(sender format.Address, growth *uint64, joined bool) []byte {
+	var terms uint64
+	if growth != nil {
+		terms, s.bounded = (*growth+1)<<1, true
+	}
+	if s.count++; joined {
+		terms, s.joined = terms|1, s.joined+1
+	}
+	return encoding.AppendUint(append(s.data, sender[:]...), terms)
 }
 
 // A Single is one of [Singles], and shares their memory.
 type Single struct {
 	Sender *format.Address
-	Call   []byte
+	Joined bool   // it has several legs
+	call   []byte // or if it is joined, each leg's actor and call
 	bound  uint64 // one more than its LegGrowth, or zero
 }
 
@@ -60,12 +85,28 @@ func cutSingle(b []byte) (s Single, rest []byte) {
 	if len(b) <= senderBytes {
 		return Single{}, nil
 	}
-	bound, boundBytes := encoding.CutUint(b[senderBytes:])
-	size, sizeBytes := encoding.CutUint(b[senderBytes+boundBytes:])
-	if rest = b[senderBytes+boundBytes+sizeBytes:]; boundBytes == 0 || sizeBytes == 0 || size > uint64(len(rest)) {
+	terms, termsBytes := encoding.CutUint(b[senderBytes:])
+	size, sizeBytes := encoding.CutUint(b[senderBytes+termsBytes:])
+	if rest = b[senderBytes+termsBytes+sizeBytes:]; termsBytes == 0 || sizeBytes == 0 || size > uint64(len(rest)) {
 		return Single{}, nil
 	}
-	return Single{(*format.Address)(b), rest[:size:size], bound}, rest[size:]
+	return Single{(*format.Address)(b), terms&1 == 1, rest[:size:size], terms >> 1}, rest[size:]
+}
+
+// appendLegs appends those of a joined single, and reports whether they are well formed.
+func (s Single) appendLegs(legs []Leg) (_ []Leg, ok bool) {
+	r, before := encoding.NewReader(s.call), len(legs)
+	for r.Len() > len(s.Sender) && len(legs)-before < format.MaxLegs {
+		leg := Leg{Sender: (*format.Address)(r.Take(len(s.Sender)))}
+		if leg.Call = r.Bytes(r.Len(), "call"); r.Err() != nil {
+			break
+		}
+		if *leg.Sender == *s.Sender {
+			leg.Sender = nil
+		}
+		legs = append(legs, leg)
+	}
+	return legs, r.Close() == nil && len(legs)-before > 1
 }
 
 // All yields each single with its index.
@@ -83,7 +124,7 @@ func (s *Singles) All() iter.Seq2[int, Single] {
 // Chunks cuts the list into pieces of a size, of which the last may be shorter. They share its memory.
 func (s *Singles) Chunks(size int) (chunks []Singles) {
 	for left, rest := s.count, s.data; left > 0; left -= size {
-		chunk := Singles{min(size, left), rest, s.bounded}
+		chunk := Singles{min(size, left), rest, s.bounded, s.joined}
 		for range chunk.count {
 			_, rest = cutSingle(rest)
 		}
@@ -97,6 +138,7 @@ func (s *Singles) Chunks(size int) (chunks []Singles) {
 type ItemBuffer struct {
 	items   []Item
 	legs    []Leg
+	joined  []Leg
 	growths []uint64
 }
 
@@ -117,16 +159,17 @@ func (b *ItemBuffer) One(single Single) *Item {
 }
 
 func (b *ItemBuffer) reserve(count int) {
-	if len(b.items) < count {
+	if b.joined = b.joined[:0]; len(b.items) < count {
 		b.items, b.legs, b.growths = make([]Item, count), make([]Leg, count), make([]uint64, count)
-		for i := range b.items {
-			b.items[i] = Item{Legs: b.legs[i : i+1 : i+1], Single: true}
-		}
 	}
 }
 
 func (b *ItemBuffer) set(i int, single Single) {
-	b.items[i].Sender, b.items[i].LegGrowth, b.legs[i].Call = *single.Sender, nil, single.Call
+	b.items[i], b.legs[i].Call = Item{Sender: *single.Sender, Legs: b.legs[i : i+1 : i+1], Single: true}, single.call
+	if first := len(b.joined); single.Joined {
+		b.joined, _ = single.appendLegs(b.joined)
+		b.items[i].Legs = slices.Clip(b.joined[first:])
+	}
 	if growth, ok := single.Growth(); ok {
 		b.growths[i], b.items[i].LegGrowth = growth, &b.growths[i]
 	}
@@ -136,19 +179,24 @@ func (b *ItemBuffer) set(i int, single Single) {
 func (s *Singles) withGrowth(replace func(*uint64) *uint64) *Singles {
 	changed, buffer := &Singles{data: make([]byte, 0, len(s.data)+4*s.count)}, new(ItemBuffer)
 	for _, single := range s.All() {
-		changed.Add(*single.Sender, replace(buffer.One(single).LegGrowth), single.Call)
+		changed.data = encoding.AppendBytes(changed.begin(*single.Sender, replace(buffer.One(single).LegGrowth), single.Joined), single.call)
 	}
 	return changed
 }
 
 // parseSingles keeps b.
 func parseSingles(b []byte) (*Singles, error) {
-	s := &Singles{data: b}
+	s, legs := &Singles{data: b}, make([]Leg, 0, format.MaxLegs)
 	for single := (Single{}); len(b) > 0; s.count++ {
 		if single, b = cutSingle(b); single.Sender == nil || s.count == MaxItems {
 			return nil, errors.New("singles that are cut short, or too many")
 		}
-		s.bounded = s.bounded || single.bound > 0
+		if s.bounded = s.bounded || single.bound > 0; single.Joined {
+			if _, ok := single.appendLegs(legs); !ok {
+				return nil, fmt.Errorf("single %d does not have 2 to %d whole legs", s.count, format.MaxLegs)
+			}
+			s.joined++
+		}
 	}
 	return s, nil
 }
@@ -172,15 +220,19 @@ func (r *SingleResults) SetEffects(index int, effects uint32) {
 	binary.LittleEndian.PutUint32(r.effects[index*effectsBytes:], effects)
 }
 
-// Reject and [SingleResults.SetOutput] take rising indexes.
-func (r *SingleResults) Reject(index int, code, reason string) {
-	r.remarks = encoding.AppendBytes(encoding.AppendBytes(r.remark(index), code), reason)
+// Reject and [SingleResults.SetOutputs] take rising indexes.
+func (r *SingleResults) Reject(index int, leg uint8, code, reason string) {
+	r.remarks = encoding.AppendBytes(append(encoding.AppendBytes(r.remark(index), code), leg), reason)
 }
 
-// SetOutput does nothing with an output that is empty.
-func (r *SingleResults) SetOutput(index int, output format.Output) {
-	if !output.IsEmpty() {
-		r.remarks = output.Append(encoding.AppendUint(append(r.remark(index), 0), output.Size()))
+// SetOutputs takes one for each leg, and does nothing if all are empty.
+func (r *SingleResults) SetOutputs(index int, outputs ...format.Output) {
+	if format.Outputs(outputs).OrNil() == nil {
+		return
+	}
+	r.remarks = append(r.remark(index), 0, byte(len(outputs)))
+	for _, output := range outputs {
+		r.remarks = output.Append(encoding.AppendUint(r.remarks, output.Size()))
 	}
 }
 
@@ -195,7 +247,6 @@ func (r *SingleResults) each(yield func(int, *Result) bool) error {
 	var (
 		outputs encoding.Slab[format.Output]
 		result  Result
-		err     error
 	)
 	remarks, count := encoding.NewReader(r.remarks), len(r.effects)/effectsBytes
 	nextRemark := func(from int) int {
@@ -207,13 +258,8 @@ func (r *SingleResults) each(yield func(int, *Result) bool) error {
 	for i, remarked := 0, nextRemark(0); i < count; i++ {
 		result = Result{Effects: binary.LittleEndian.Uint32(r.effects[i*effectsBytes:])}
 		if i == remarked {
-			code, rest := remarks.View(format.MaxNameBytes, "code"), remarks.Bytes(remarks.Len(), "reason or output")
-			if code != "" {
-				result.Code, result.Reason = code, encoding.String(rest)
-			} else if result.Outputs = outputs.Take(1)[:1]; remarks.Err() == nil {
-				if result.Outputs[0], err = format.ParseOutput(rest); err != nil || result.Outputs[0].IsEmpty() {
-					return fmt.Errorf("single %d has an output that is malformed or empty", i)
-				}
+			if err := readRemark(remarks, &result, &outputs); err != nil {
+				return fmt.Errorf("single %d: %w", i, err)
 			}
 			if i+1 < count {
 				remarked = nextRemark(i + 1)
@@ -224,6 +270,26 @@ func (r *SingleResults) each(yield func(int, *Result) bool) error {
 		}
 	}
 	return remarks.Close()
+}
+
+func readRemark(r *encoding.Reader, result *Result, outputs *encoding.Slab[format.Output]) error {
+	code, number := r.View(format.MaxNameBytes, "code"), r.Int(format.MaxLegs, "leg or count")
+	if code != "" {
+		result.Code, result.Leg, result.Reason = code, uint8(number), r.View(r.Len(), "reason")
+		return nil
+	}
+	result.Outputs = outputs.Take(number)
+	for range number {
+		output, err := format.ParseOutput(r.Bytes(r.Len(), "output"))
+		if err != nil {
+			return err
+		}
+		result.Outputs = append(result.Outputs, output)
+	}
+	if result.Outputs.OrNil() == nil {
+		return errors.New("a remark with neither a code nor an output")
+	}
+	return nil
 }
 
 // check is [checkResult] for each.
@@ -248,6 +314,11 @@ func (r *SingleResults) check(request *ExecuteRequest) (err error) {
 
 // Len returns how many items a request has, in either form.
 func (r *ExecuteRequest) Len() int { return len(r.Items) + r.Singles.Len() }
+
+// hasJoined reports whether the request has a single of several legs.
+func (r *ExecuteRequest) hasJoined() bool {
+	return r.Singles != nil && r.Singles.joined > 0 || slices.ContainsFunc(r.Items, func(item Item) bool { return item.Single && len(item.Legs) > 1 })
+}
 
 // AsItems returns the request for an application without [Info.Flat].
 func (r ExecuteRequest) AsItems() ExecuteRequest {

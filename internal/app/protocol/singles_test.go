@@ -29,9 +29,9 @@ var someOutput = format.NewOutput([][]byte{{7}}, nil)
 func threeResults() *ExecuteResponse {
 	r := NewSingleResults(3)
 	r.SetEffects(0, 0x01020304)
-	r.SetOutput(0, format.Output{})
-	r.Reject(1, "no", "why")
-	r.SetOutput(2, someOutput)
+	r.SetOutputs(0, format.Output{})
+	r.Reject(1, 0, "no", "why")
+	r.SetOutputs(2, someOutput)
 	return &ExecuteResponse{Version: 1, Singles: r}
 }
 
@@ -39,12 +39,12 @@ func TestTheFlatFormIsAsDocumented(t *testing.T) {
 	var request pb.ExecuteRequest
 	must.Do(proto.Unmarshal(encodeRequest(threeSingles()), &request))
 	sender := func(first string) string { return first + strings.Repeat("\x00", 31) }
-	if want := sender("\x01") + "\x00\x01a" + sender("\x02") + "\x01\x00" + sender("\x03") + "\xad\x02\x02bc"; string(request.Singles) != want {
+	if want := sender("\x01") + "\x00\x01a" + sender("\x02") + "\x02\x00" + sender("\x03") + "\xda\x04\x02bc"; string(request.Singles) != want {
 		t.Errorf("the singles are %x", request.Singles)
 	}
 	var response pb.ExecuteResponse
 	must.Do(proto.Unmarshal(encodeResponse(threeResults()), &response))
-	if string(response.SingleEffects) != "\x04\x03\x02\x01"+strings.Repeat("\x00", 8) || string(response.SingleRemarks) != "\x01\x02no\x03why"+"\x00\x00\x04\x01\x01\x07\x00" {
+	if string(response.SingleEffects) != "\x04\x03\x02\x01"+strings.Repeat("\x00", 8) || string(response.SingleRemarks) != "\x01\x02no\x00\x03why"+"\x00\x00\x01\x04\x01\x01\x07\x00" {
 		t.Errorf("the effects are %x, and the remarks %x", response.SingleEffects, response.SingleRemarks)
 	}
 }
@@ -70,6 +70,31 @@ func TestTheFlatFormHoldsWhatItemsAndResultsDo(t *testing.T) {
 	}
 }
 
+func TestTheFlatFormHoldsJoinedLegs(t *testing.T) {
+	d := format.Draft{Legs: []format.Leg{{App: "a", Call: []byte("x")}, {App: "a"}}}
+	d.Parties, d.Actors = []format.Party{format.OneKey(format.Address{1}).Party(), format.OneKey(format.Address{2}).Party()}, []uint8{1, 0}
+	singles, results := NewSingles(0), NewSingleResults(2)
+	singles.AddTx(must.Get(d.Blank(format.Address{3})))
+	singles.AddTx(must.Get(d.Blank(format.Address{3})))
+	results.Reject(0, 1, "no", "why")
+	results.SetOutputs(1, format.Output{}, someOutput)
+
+	request := must.Get(decodeRequest(encodeRequest(&ExecuteRequest{Rules: 1, Singles: singles})))
+	item := Item{Sender: format.Address{2}, Legs: []Leg{{Call: []byte("x")}, {Sender: &format.Address{1}}}, Single: true}
+	if !SameItems(request.AsItems().Items, []Item{item, item}) || !request.hasJoined() {
+		t.Errorf("the items are %v", request.AsItems().Items)
+	}
+	want := []Result{{Code: "no", Reason: "why", Leg: 1}, {Outputs: format.Outputs{{}, someOutput}}}
+	for form, asked := range map[*ExecuteResponse]ExecuteRequest{{Version: 1, Singles: results}: request, {Version: 1, Results: want}: request.AsItems()} {
+		reply := replyTo(&asked)
+		must.Do(unmarshal(encodeResponse(form), reply))
+		must.Do(checkResponse(&asked, &reply.ExecuteResponse))
+		if diff := cmp.Diff(want, reply.List(), cmpopts.EquateEmpty()); diff != "" {
+			t.Error(diff)
+		}
+	}
+}
+
 func TestFlatResultsThatAreWrongAreAFault(t *testing.T) {
 	withRemarks := func(remarks string) func(*ExecuteRequest, *ExecuteResponse) {
 		return func(_ *ExecuteRequest, r *ExecuteResponse) { r.Singles.remarks = []byte(remarks) }
@@ -80,7 +105,7 @@ func TestFlatResultsThatAreWrongAreAFault(t *testing.T) {
 		"outputs under rule 0": func(r *ExecuteRequest, _ *ExecuteResponse) { r.Rules = 0 },
 		"too long an output": func(_ *ExecuteRequest, r *ExecuteResponse) {
 			r.Singles = NewSingleResults(3)
-			r.Singles.SetOutput(1, format.NewOutput([][]byte{make([]byte, format.OutputSlack)}, nil))
+			r.Singles.SetOutputs(1, format.NewOutput([][]byte{make([]byte, format.OutputSlack)}, nil))
 		},
 		"beyond the last":    withRemarks("\x03\x02no\x00"),
 		"after the last":     withRemarks("\x02\x02no\x00\x00\x02no\x00"),

@@ -118,7 +118,7 @@ func (c Config) newestPrograms(ctx context.Context, height format.Height) (progr
 		if err != nil {
 			return nil, err
 		}
-		programs = append(programs, order.Program{Rules: info.NewestRules, Schema: info.Schema})
+		programs = append(programs, order.Program{Rules: info.NewestRules, Schema: info.Schema, Joins: info.Joins && c.Book.Genesis().Format >= genesis.Format4})
 	}
 	return programs, nil
 }

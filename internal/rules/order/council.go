@@ -14,6 +14,7 @@ import (
 type Program struct {
 	Rules  uint64
 	Schema format.Hash
+	Joins  bool // see [genesis.Charter.JoinsLegs]; only for a genesis of format 4
 }
 
 // AdoptLeg returns the leg by which a validator's node key names its operator, and votes for the
@@ -23,18 +24,37 @@ func AdoptLeg(operator format.Address, programs []Program) format.Leg {
 		programs = nil
 	}
 	encoded := codec.AppendList(nil, programs, func(p Program, b []byte) []byte { return append(codec.AppendUint(b, p.Rules), p.Schema[:]...) })
+	var joins uint64
+	for part, p := range programs {
+		if p.Joins {
+			joins |= 1 << part
+		}
+	}
+	if joins != 0 {
+		encoded = codec.AppendUint(encoded, joins)
+	}
 	return format.Leg{App: format.NodeApp, Call: format.EncodeCall(methodAdopt, operator.Value(), format.Bytes(encoded))}
 }
 
-func parsePrograms(encoded []byte) ([]Program, error) {
+func parsePrograms(encoded []byte, g *genesis.Genesis) ([]Program, error) {
 	return codec.Parse(encoded, func(r *codec.Reader) []Program {
-		return codec.List(r, format.MaxApps, len(format.Hash{}), "programs", func(r *codec.Reader) (p Program) {
+		programs := codec.List(r, format.MaxApps, len(format.Hash{}), "programs", func(r *codec.Reader) (p Program) {
 			p.Rules = r.Uint()
 			r.Fill(p.Schema[:])
 			return p
 		})
+		if r.Len() > 0 && g.Format >= genesis.Format4 {
+			joins := r.Uint()
+			for part := range programs {
+				programs[part].Joins = joins&(1<<part) != 0
+			}
+		}
+		return programs
 	})
 }
+
+// mayJoin reports whether an application can be given joined legs. Those may act for several parties, which rules 0 cannot tell it.
+func mayJoin(tenant *genesis.Tenant) bool { return tenant.Rules > 0 && !tenant.SinglesOnly }
 
 // firstFormat is that of the first charter, if the genesis names none. To raise it would change the first charter of each old chain.
 const firstFormat = 2
@@ -50,7 +70,7 @@ func (t *sitting) adopt(actor format.Address, args format.Values) fault {
 		return f
 	}
 	operator, encoded := args[0].Address(), []byte(args[1].Data)
-	programs, err := parsePrograms(encoded)
+	programs, err := parsePrograms(encoded, t.genesis)
 	switch {
 	case operator == format.Address{} || err != nil || len(programs) != 0 && len(programs) != len(t.newest.Applications):
 		return reject(format.CodeBadCall, "adopt takes an operator that is not zero, and a program for each application or for none")
@@ -71,6 +91,9 @@ func (t *sitting) adopt(actor format.Address, args format.Values) fault {
 	}
 	for part, p := range programs {
 		t.draft.Applications[part].Rules, t.draft.Applications[part].Schema = p.Rules, p.Schema
+		if p.Joins && mayJoin(&t.draft.Applications[part]) {
+			t.draft.SetJoinsLegs(part, true)
+		}
 	}
 	_, f := t.provide(format.Address{})
 	if f == nil && t.genesis.FirstPrices() != (genesis.Prices{}) {
@@ -250,6 +273,11 @@ func (t *sitting) application(_ format.Address, args format.Values) fault {
 		return t.correct(format.Part(part), tenant, value.Data)
 	case field == "program" && t.charter(t.height).Format >= genesis.Format4:
 		return namePrograms(c, format.Part(part), value)
+	case field == "joins" && t.charter(t.height).Format >= genesis.Format4:
+		if value != format.Text("off") && (value != format.Text("on") || !mayJoin(tenant)) {
+			return reject(format.CodeBadCall, "joins is on or off, and on takes an application with bundles and rules above 0")
+		}
+		c.SetJoinsLegs(part, value.Data == "on")
 	case field == "time_share":
 		return reject(format.CodeUnsupported, "%s cannot be set, since it would have no effect in this release", field)
 	case (field == "max_growth" || field == "free_growth") && tenant.Rules == 0:

@@ -55,6 +55,8 @@ func rowsOf(block *client.Megablock, schemaOf schemas) (*batch, error) {
 			var purses []format.Purse
 			if i == len(lists)-1 {
 				purses = block.Transcript[j].Purses
+			} else if tx := list[j].Tx; i > 0 && tx.IsBundle() && tx.Legs[0].App == ledger.App.Name {
+				purses = ledger.Purses(tx.Legs)
 			}
 			if err := b.addTransaction(at, &list[j], purses, schemaOf); err != nil {
 				return nil, fmt.Errorf("transaction %s of height %d: %w", list[j].ID, block.Height, err)

@@ -133,7 +133,7 @@ func (r *replay) runSingles(block *megablock, p *probe) {
 			}
 			r.ordered[part] = s.ordered
 			for _, single := range s.singles {
-				if single.tx.IsBundle() || single.tx.Legs[0].App != name {
+				if single.tx.IsBundle() && !r.charters.Joins(single.tx) || single.tx.Legs[0].App != name {
 					r.findings.violate(record.RuleAtomicity, "height %d settled %s in %s alone, which is not all that it calls", height, single.tx.ID, name)
 				}
 				r.run(block, single, s.ordered, s.ordered, r.times[s.ordered-1])
@@ -155,6 +155,9 @@ func (r *replay) runBundles(block *megablock, p *probe) {
 		id, entry := bundle.tx.ID, block.transcript[i]
 		if height > id.Expiry() {
 			r.findings.violate(record.RuleOnce, "height %d ran the bundle %s after its expiry, %d", height, id, id.Expiry())
+		}
+		if r.charters.Joins(bundle.tx) {
+			r.findings.violate(record.RuleModel, "height %d ran %s as a bundle, and the model as a single", height, id)
 		}
 		if s := bundle.tx.Sections(); s.HasTimes() && block.manifest.Time > s.NotAfter {
 			r.findings.violate(record.RuleOnce, "height %d ran the bundle %s at %d, after its deadline of %d", height, id, block.manifest.Time, s.NotAfter)

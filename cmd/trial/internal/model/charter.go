@@ -25,6 +25,7 @@ type Charters struct {
 	votes     map[int]string         // by slot: the programs, or the motion
 	operators map[int]format.Address // those that no charter has yet
 	rules     []uint64               // of the first charter; nil until a vote has passed
+	joins     uint64                 // a bit for each application that the first charter gives joined legs
 	motions   uint64
 	draft     *Charter // as amended by the open height
 	announced []Charter
@@ -67,12 +68,12 @@ func (c *Charters) Adopt(tx *format.Tx) (format.Outcome, bool) {
 	if err != nil || slot < 0 || len(tx.Legs) > 1 || call.Method != "adopt" || len(call.Args) != 2 {
 		return format.Outcome{}, false
 	}
-	rules, ok := c.readRules([]byte(call.Args[1].Data))
+	rules, joins, ok := c.readRules([]byte(call.Args[1].Data))
 	if _, named := c.newest().Operators[slot]; named || !ok {
 		return format.Reject(0, "exists", ""), ok
 	}
 	if c.operators[slot] = call.Args[0].Address(); c.rules == nil && c.cast(&c.founding, call.Args[1].Data, slot) {
-		c.rules = rules
+		c.rules, c.joins = rules, joins
 	}
 	return format.Outcome{}, true
 }
@@ -91,20 +92,34 @@ func (c *Charters) cast(inForce *Charter, motion string, slots ...int) bool {
 	return 3*power > 2*total && (voters > 1 || power == total)
 }
 
-func (c *Charters) readRules(programs []byte) (rules []uint64, ok bool) {
+func (c *Charters) readRules(programs []byte) (rules []uint64, joins uint64, ok bool) {
 	rules = make([]uint64, len(c.founding.Applications))
 	if len(programs) == 0 || int(programs[0]) != len(rules) {
-		return rules, slices.Equal(programs, []byte{0})
+		return rules, 0, slices.Equal(programs, []byte{0})
 	}
 	programs = programs[1:]
 	for part := range rules {
 		var size int
 		if rules[part], size = binary.Uvarint(programs); size <= 0 || len(programs) < size+len(format.Hash{}) {
-			return nil, false
+			return nil, 0, false
 		}
 		programs = programs[size+len(format.Hash{}):]
 	}
-	return rules, len(programs) == 0
+	joins, size := binary.Uvarint(programs)
+	return rules, joins, size == len(programs)
+}
+
+// Joins reports whether a transaction of several legs runs as a single: a payment without feeds in one application that the first charter says so of.
+func (c *Charters) Joins(tx *format.Tx) bool {
+	s, app, bytes := tx.Sections(), tx.Legs[0].App, 0
+	for _, leg := range tx.Legs {
+		if bytes += len(leg.Call); leg.App != app {
+			return false
+		}
+	}
+	part := slices.IndexFunc(c.founding.Applications, func(a Application) bool { return a.Name == app })
+	isPayment := s.Once.Key != "" || s.Reference != 0 && s.NotAfter == 0
+	return len(tx.Legs) > 1 && isPayment && s.Feeds == nil && bytes <= 16<<10 && part >= 0 && c.joins>>part&1 == 1 && c.rules[part] > 0
 }
 
 // Close ends the ordering of a height.

@@ -106,6 +106,8 @@ type InfoResponse struct {
 	Context bool `protobuf:"varint,21,opt,name=context,proto3" json:"context,omitempty"`
 	// Execute takes singles, the flat form of a segment. Otherwise they come as items.
 	Flat bool `protobuf:"varint,22,opt,name=flat,proto3" json:"flat,omitempty"`
+	// Execute takes singles of several legs. The charter says whether it gets any.
+	Joins bool `protobuf:"varint,23,opt,name=joins,proto3" json:"joins,omitempty"`
 	// It has the four calls for ranges, and its root covers all its state. The node
 	// then brings it back by those, and never by Import.
 	Ranges        bool `protobuf:"varint,24,opt,name=ranges,proto3" json:"ranges,omitempty"`
@@ -286,6 +288,13 @@ func (x *InfoResponse) GetContext() bool {
 func (x *InfoResponse) GetFlat() bool {
 	if x != nil {
 		return x.Flat
+	}
+	return false
+}
+
+func (x *InfoResponse) GetJoins() bool {
+	if x != nil {
+		return x.Joins
 	}
 	return false
 }
@@ -553,9 +562,10 @@ type Item struct {
 	Sender []byte `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
 	// At most 16.
 	Legs []*Leg `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
-	// Marks the only leg of a single. The application itself must reject it, with
-	// the code "unpaid_obligation" or else "purse_not_empty", if it leaves anything
-	// in the purse. Its result has no purses.
+	// Marks a single. The application itself must reject it, with the code
+	// "unpaid_obligation" or else "purse_not_empty", if it leaves anything in the
+	// purse. Its result has no purses. It has one leg, unless InfoResponse.joins is
+	// set: then each leg starts from the purse that the one before has left.
 	Single bool `protobuf:"varint,3,opt,name=single,proto3" json:"single,omitempty"`
 	// Marks a bundle that aborts elsewhere: its legs run, and are undone.
 	Undo bool `protobuf:"varint,4,opt,name=undo,proto3" json:"undo,omitempty"`
@@ -961,7 +971,9 @@ type Result struct {
 	// For each leg that ran, if trace was set.
 	Writes []*Writes `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"`
 	// One for each accepted leg, or none if all are empty.
-	Outputs       []*Output `protobuf:"bytes,6,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	Outputs []*Output `protobuf:"bytes,6,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	// For a single of several legs, the one that code rejects. It then has no outputs.
+	Leg           uint32 `protobuf:"varint,7,opt,name=leg,proto3" json:"leg,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1036,6 +1048,13 @@ func (x *Result) GetOutputs() []*Output {
 		return x.Outputs
 	}
 	return nil
+}
+
+func (x *Result) GetLeg() uint32 {
+	if x != nil {
+		return x.Leg
+	}
+	return 0
 }
 
 // An Output is what a leg returned and emitted. Both are hashed, and the receipt
@@ -2459,7 +2478,7 @@ var File_megablock_application_v1_application_proto protoreflect.FileDescriptor
 const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\n" +
 	"*megablock/application/v1/application.proto\x12\x18megablock.application.v1\"\r\n" +
-	"\vInfoRequest\"\xa3\x05\n" +
+	"\vInfoRequest\"\xb9\x05\n" +
 	"\fInfoResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x18\n" +
@@ -2484,7 +2503,8 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\tmany_keys\x18\x12 \x01(\bR\bmanyKeys\x12%\n" +
 	"\x0eneeds_snapshot\x18\x14 \x01(\bR\rneedsSnapshot\x12\x18\n" +
 	"\acontext\x18\x15 \x01(\bR\acontext\x12\x12\n" +
-	"\x04flat\x18\x16 \x01(\bR\x04flat\x12\x16\n" +
+	"\x04flat\x18\x16 \x01(\bR\x04flat\x12\x14\n" +
+	"\x05joins\x18\x17 \x01(\bR\x05joins\x12\x16\n" +
 	"\x06ranges\x18\x18 \x01(\bR\x06rangesJ\x04\b\x13\x10\x14\"'\n" +
 	"\x0fDescribeRequest\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\x04R\x05rules\"*\n" +
@@ -2536,14 +2556,15 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\aresults\x18\x02 \x03(\v2 .megablock.application.v1.ResultR\aresults\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x12%\n" +
 	"\x0esingle_effects\x18\x04 \x01(\fR\rsingleEffects\x12%\n" +
-	"\x0esingle_remarks\x18\x05 \x01(\fR\rsingleRemarks\"\xfd\x01\n" +
+	"\x0esingle_remarks\x18\x05 \x01(\fR\rsingleRemarks\"\x8f\x02\n" +
 	"\x06Result\x127\n" +
 	"\x06purses\x18\x01 \x03(\v2\x1f.megablock.application.v1.PurseR\x06purses\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
 	"\aeffects\x18\x04 \x01(\aR\aeffects\x128\n" +
 	"\x06writes\x18\x05 \x03(\v2 .megablock.application.v1.WritesR\x06writes\x12:\n" +
-	"\aoutputs\x18\x06 \x03(\v2 .megablock.application.v1.OutputR\aoutputs\"8\n" +
+	"\aoutputs\x18\x06 \x03(\v2 .megablock.application.v1.OutputR\aoutputs\x12\x10\n" +
+	"\x03leg\x18\a \x01(\rR\x03leg\"8\n" +
 	"\x06Output\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\fR\x06events\"A\n" +
