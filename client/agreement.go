@@ -106,11 +106,6 @@ func (c *Client) isOwedAThird() bool {
 	return all.power > c.router.total()*2/3
 }
 
-// agreeOnRow is [agreeOnAccount] for something that follows from the row alone.
-func agreeOnRow[G comparable](ctx context.Context, c *Client, account format.Address, o ReadOptions, gistOf func(format.Row) G) (rowAnswer, Agreement, error) {
-	return agreeOnAccount(ctx, c, format.Subject{Account: account}, o, func(a rowAnswer) G { return gistOf(a.of(account)) })
-}
-
 // agreeOnAccount is [agree] for what the nodes say of an account, and returns the newest of the answers. Honest nodes
 // differ on a busy account if they answer at different heights, so it then asks again from the highest.
 func agreeOnAccount[G comparable](ctx context.Context, c *Client, subject format.Subject, o ReadOptions, gistOf func(rowAnswer) G) (rowAnswer, Agreement, error) {
@@ -125,13 +120,4 @@ func agreeOnAccount[G comparable](ctx context.Context, c *Client, subject format
 			return rowAnswer{}, 0, err
 		}
 	}
-}
-
-// Lock returns what acts for an account: a key, or the hash of a policy. It ignores [ReadOptions.Height].
-func (c *Client) Lock(ctx context.Context, account format.Address, o ReadOptions) (format.Address, Agreement, error) {
-	a, agreement, err := agreeOnRow(ctx, c, account, o, func(row format.Row) format.Address { return row.Lock })
-	if err != nil {
-		return format.Address{}, 0, err
-	}
-	return a.of(account).Lock, agreement, nil
 }

@@ -139,16 +139,6 @@ func (r reading) terms(reply *apiv1.GetLinksResponse) (*Terms, error) {
 	return terms, nil
 }
 
-// Row returns an account's row, or nil if it has none, and the height after which that was so. It has no proof, so
-// it takes an [Agreement]. It ignores [ReadOptions.Height].
-func (c *Client) Row(ctx context.Context, account format.Address, o ReadOptions) (*format.Row, format.Height, error) {
-	a, _, err := agreeOnRow(ctx, c, account, o, func(row format.Row) string {
-		row.AsOf = 0
-		return string(row.Append(nil))
-	})
-	return a.row, a.height, err
-}
-
 type rowAnswer struct {
 	row    *format.Row
 	height format.Height

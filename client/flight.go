@@ -75,12 +75,20 @@ func (c *Client) launch(f *flight) {
 		f.id = tx.ID
 		f.Bytes = tx.Bytes
 		f.footprint = c.footprint(tx)
+		if _, reference := tx.Reference(); reference != 0 && !f.hasTurn {
+			c.launchInTurn(f, c.join(tx.Reference()))
+			return
+		}
 	case f.Bytes != nil:
 		f.id = standIn(f.Bytes)
 	default:
 		f.Done(nil, err)
 		return
 	}
+	c.takeOff(f)
+}
+
+func (c *Client) takeOff(f *flight) {
 	f.watching = f.first[:0]
 	g := c.begin(f.id)
 	defer g.end()

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"testing"
 
@@ -47,6 +48,30 @@ func TestFewerReferencesOvertakeOneThatWasGivenUpThanAnAccountHasRanges(t *testi
 		t.Errorf("the retry: %v, %v", r, err)
 	}
 	later.Wait()
+}
+
+func TestStartSendsAReferenceInItsTurn(t *testing.T) {
+	t.Parallel()
+	n := paidOnce(t)
+	c, outcomes := n.client(), make(chan string)
+	must.Get(c.Sync(t.Context()))
+	const count = 3 * format.DefaultRanges
+	for i := range uint64(count) {
+		c.Start(t.Context(), client.Submission{
+			Sign: func() (*format.Tx, error) { return c.Sign(referenced(3 + 2*i)) },
+			Done: func(r *client.Receipt, err error) { go func() { outcomes <- fmt.Sprint(must.Get(r, err).Outcome) }() },
+		})
+	}
+	apitest.Await(t, "the first are admitted", func() bool { return n.Offered() >= format.DefaultRanges })
+	if c.Turns(payer) != count {
+		t.Errorf("%d references have a place", c.Turns(payer))
+	}
+	n.Produce(pace)
+	for range count {
+		if outcome := <-outcomes; outcome != "applied" {
+			t.Error(outcome)
+		}
+	}
 }
 
 func TestAReferenceThatWasGivenUpKeepsItsTurnOnlyUntilItExpires(t *testing.T) {

@@ -44,7 +44,7 @@ func (g *Genesis) perHeight(perSecond uint64) uint64 {
 	return min(perSecond/1000*uint64(g.BlockInterval.Milliseconds()), format.MaxRate)
 }
 
-// MaxRows returns the most rows that the network's table can have.
+// MaxRows returns the most rows that the network's table can have before [Format4], and that founders can be given.
 func (g *Genesis) MaxRows() uint64 { return RowsPerHeight * uint64(g.Window) }
 
 // FirstPrices returns the prices that the genesis states or implies. Those that founders imply are part of

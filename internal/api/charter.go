@@ -10,6 +10,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/rules/order"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -88,6 +89,11 @@ func (s *Server) GetAccount(ctx context.Context, request *connect.Request[apiv1.
 	if row := standing.Row; row != nil {
 		response.Row, response.Credit, response.Rate, response.Quota = row.Append(nil), row.Credit, row.Rate, row.Quota
 	}
+	if request.Msg.GetProve() {
+		if err := s.proveRow(ctx, standing, response); err != nil {
+			return nil, err
+		}
+	}
 	if standing.IsForgotten() || subject.Key != "" {
 		release, err := s.work(ctx, following) // It reads the whole backlog.
 		if err != nil {
@@ -97,6 +103,21 @@ func (s *Server) GetAccount(ctx context.Context, request *connect.Request[apiv1.
 		response.Settled = standing.IsSettled()
 	}
 	return connect.NewResponse(response), nil
+}
+
+func (s *Server) proveRow(ctx context.Context, standing order.Standing, response *apiv1.GetAccountResponse) error {
+	c, err := s.certificateFor(ctx, &apiv1.GetRootsRequest{Height: uint64(standing.Height)})
+	if err != nil {
+		return err
+	}
+	record, err := s.history.Record(standing.Height)
+	if err != nil {
+		return err
+	}
+	if proof, ok := standing.ProveRow(record); ok {
+		response.Proof, response.Certificate = proof.Encode(), c.Bytes
+	}
+	return nil
 }
 
 // GetVotes implements the service.

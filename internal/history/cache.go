@@ -38,7 +38,7 @@ func certificateBytes(c *certificate.Certificate) int { return 2 * len(c.Bytes) 
 
 func recordBytes(r *order.Record) int {
 	bytes := r.Size() + 5*len(r.Placement.Skipped) // An index takes 8 bytes, and not 3.
-	for _, piece := range r.KeyPieces() {
+	for _, piece := range r.Pieces() {
 		bytes += len(piece.Bytes)
 	}
 	return bytes

@@ -13,7 +13,7 @@ import (
 )
 
 // The store holds every piece of each log of idempotency keys that is live at its last height. Pieces belong to no height's
-// history: they go when their log has ended, whatever the retention.
+// history: they go when their log has ended, whatever the retention. The same holds for the pieces that the log of the rows still needs.
 
 // keptKeyMinutes is how long a log stays after its end, for a peer that is fetching the state of an earlier height.
 const keptKeyMinutes = 10
@@ -53,7 +53,27 @@ func writeKeyPieces(b *pebble.Batch, pieces []keyset.Piece) {
 
 // dropEndedKeys deletes the logs that have long ended at a time of the chain, which history has reached.
 func (s *Store) dropEndedKeys(time int64) error {
-	from, below := keyPieceKey(0, 0), keyPieceKey(max(keyset.MinuteOf(time), keptKeyMinutes)-keptKeyMinutes, 0)
+	return s.dropPieces(keyPieceKey(0, 0), keyPieceKey(max(keyset.MinuteOf(time), keptKeyMinutes)-keptKeyMinutes, 0))
+}
+
+// sweptRows says that the log of the rows needed no piece below a height, as of a minute.
+type sweptRows struct {
+	from   format.Height
+	minute keyset.Minute
+}
+
+// dropSweptRows deletes the pieces of rows that have not been needed for as long as a log of keys outlasts its end.
+func (s *Store) dropSweptRows(record *order.Record) error {
+	logs, err := record.Logs()
+	now, before := keyset.MinuteOf(record.Manifest.Time), s.sweptRows
+	if err != nil || len(logs) == 0 || now < before.minute+keptKeyMinutes {
+		return err
+	}
+	s.sweptRows = sweptRows{logs[len(logs)-1].From, now}
+	return s.dropPieces(keyPieceKey(keyset.Rows, 0), keyPieceKey(keyset.Rows, before.from))
+}
+
+func (s *Store) dropPieces(from, below []byte) error {
 	found := false
 	err := s.db.call(func() error {
 		iterator, err := s.db.pebble.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: below})

@@ -125,6 +125,8 @@ var keyPlants = []plant{
 		swap("internal/history/catchup/keys.go", "link.Height > last;", "link.Height > last && !BUG;")},
 	{"an early build that forgets the keys of the megablock below", "promise",
 		swap("internal/rules/order/keyset/keyset.go", "len(c.changed) > 0 {", "!BUG && ${0}")},
+	{"a log of rows that has only those that change", "recovery",
+		swap("internal/rules/order/row_log.go", "page, log.cursor = u.table.tree.Sweep(page, log.cursor, len(changed)+sweptRows)", "if !BUG { ${0} }")},
 	{"a bundle that keeps its key although it never runs", "promise",
 		swap("internal/rules/order/keyset/keyset.go", "was != 0 && claim.End.Lasts(c.time)", "${0} && !BUG")},
 }

@@ -96,7 +96,7 @@ export class Client {
   readonly #fates: Fates;
   readonly #sender: Sender;
   readonly #signing = new SharedSigning();
-  readonly #references = new ReferenceTurns();
+  readonly #references = new ReferenceTurns(() => this.#verifier.charterAt(this.height).format);
   readonly #life = new AbortController();
 
   constructor({ genesis, endpoints, ...access }: Config) {

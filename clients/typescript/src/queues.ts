@@ -24,8 +24,6 @@ export class SharedSigning {
   }
 }
 
-/** An account remembers this many ranges of references. If as many overtake one, that could become stale. */
-const ranges = 16;
 
 /** The right to send one reference. All calls with that reference share it, so that a retry never waits for its first try. */
 interface Turn {
@@ -57,7 +55,10 @@ export interface Holding {
 export class ReferenceTurns {
   readonly #accounts = new Map<string, Line>();
 
-  /** Does some work once the account's oldest turn that has not ended is fewer than 16 places before it, unless the signal comes first. Those that wait go lowest first. */
+  /** It takes the charter format that the network is known to have, which says how many ranges of references a row remembers. */
+  constructor(private readonly format: () => number = () => 0) {}
+
+  /** Does some work once the account's oldest turn that has not ended is fewer than so many places before it, unless the signal comes first. Those that wait go lowest first. */
   async take<T>(account: string, reference: bigint, signal: AbortSignal, work: (holding: Holding) => Promise<T>): Promise<T> {
     signal.throwIfAborted();
     const line: Line = this.#accounts.get(account) ?? { begun: [], waiting: [], open: new Map() };
@@ -86,7 +87,7 @@ export class ReferenceTurns {
     const hasEnded = (turn: Turn) => turn.used || turn.holders === 0;
     if (hasEnded(changed) && line.open.get(changed.reference) === changed) line.open.delete(changed.reference);
     while (line.begun.length > 0 && hasEnded(line.begun[0])) line.begun.shift();
-    for (let next; line.begun.length < ranges && (next = line.waiting.pop()); ) {
+    for (let next; line.begun.length < (this.format() >= 4 ? 128 : 16) && (next = line.waiting.pop()); ) {
       if (hasEnded(next)) continue;
       line.begun.push(next);
       next.begin();

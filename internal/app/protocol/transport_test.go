@@ -31,7 +31,7 @@ type echo struct {
 }
 
 func (e echo) Info(context.Context) (Info, error) {
-	return Info{"echo", "v1", true, false, true, true, true, true, true, true, 4, 1, 3, format.Hash{7}, 2, 9, format.Hash{3}, 8, 4, Usage{5, 6}, true, Refusal{}, false}, e.err
+	return Info{"echo", "v1", true, false, true, true, true, true, true, true, true, 4, 1, 3, format.Hash{7}, 2, 9, format.Hash{3}, 8, 4, Usage{5, 6}, true, Refusal{}, false}, e.err
 }
 
 func (e echo) Describe(_ context.Context, rules uint64) ([]byte, error) {

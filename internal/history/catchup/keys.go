@@ -21,17 +21,17 @@ const (
 	keyWorkers = 16
 )
 
-// keys brings history the logs of idempotency keys of a verified record. It has their pieces up to its own last height.
+// keys brings history the logs of idempotency keys and of rows of a verified record. It has their pieces up to its own last height.
 // Those that end soonest come first, since the peers drop them first.
 func (f *fetcher) keys(ctx context.Context, record *order.Record, last format.Height) error {
-	logs, err := record.KeyLogs()
+	logs, err := record.Logs()
 	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(keyWorkers)
 	for _, log := range logs {
-		group.Go(func() error { return f.keyLog(ctx, record.Manifest.Height, log, last) })
+		group.Go(func() error { return f.keyLog(ctx, record.Manifest.Height, log, log.Above(last)) })
 	}
 	return group.Wait()
 }
@@ -51,7 +51,7 @@ func (f *fetcher) keyLog(ctx context.Context, height format.Height, log keyset.L
 			}
 		}
 		q := request{kind: kindKeys, height: height, keys: keySpan{log.End, link.Height, last}, circle: f.circle}
-		run, err := askWhole(ctx, f.peers, q, keyRunBytes+2*keyset.MaxPieceBytes, func(b []byte) (keyRun, error) { return parseKeyRun(b, log.End, link, last) })
+		run, err := askWhole(ctx, f.peers, q, 2*keyRunBytes+keyset.MaxPieceBytes(log.End), func(b []byte) (keyRun, error) { return parseKeyRun(b, log.End, link, last) })
 		if err == nil {
 			err = f.history.AddKeyPieces(run.pieces)
 		}
@@ -67,7 +67,7 @@ func (f *fetcher) keyLog(ctx context.Context, height format.Height, log keyset.L
 func parseKeyRun(b []byte, end keyset.Minute, link keyset.Link, above format.Height) (run keyRun, err error) {
 	run.rest = link
 	for r := codec.NewReader(b); r.Len() > 0; {
-		piece := keyset.Piece{End: end, Height: run.rest.Height, Bytes: r.Bytes(keyset.MaxPieceBytes, "piece")}
+		piece := keyset.Piece{End: end, Height: run.rest.Height, Bytes: r.Bytes(keyset.MaxPieceBytes(end), "piece")}
 		if run.rest, err = run.rest.Follow(piece.Bytes); err != nil {
 			return run, err
 		}

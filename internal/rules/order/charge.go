@@ -87,12 +87,12 @@ func pay(row *format.Row, amount uint64) bool {
 // A bill is what can be told of a transaction's charge without the rest of its cut.
 type bill struct {
 	price  uint64
-	hasRow bool // its sender had one before the cut
+	hasRow bool // its sender may have had one before the cut
 	grows  bool // it buys growth. State stays for good, so the public pays for none.
 }
 
-func (s *State) billFor(tx *format.Tx) bill {
-	return bill{s.Charter().Price(tx), s.affairs.table.has(tx.Sender()), tx.Growth() > 0}
+func (s *State) billFor(tx *format.Tx, hasRow bool) bill {
+	return bill{s.Charter().Price(tx), hasRow, tx.Growth() > 0}
 }
 
 func unfunded(reason string, args ...any) format.Outcome {

@@ -85,7 +85,9 @@ func (t *sitting) adopt(actor format.Address, args format.Values) fault {
 		return reject(format.CodeUnsupported, "%v", err)
 	}
 	t.draft, t.votes = t.newest.Clone(), nil
-	t.draft.Format = cmp.Or(t.genesis.Format, firstFormat)
+	if t.draft.Format = cmp.Or(t.genesis.Format, firstFormat); t.draft.Format >= genesis.Format4 {
+		t.draft.MaxRows = genesis.DefaultRows
+	}
 	for slot, v := range t.genesis.Validators {
 		t.draft.Operators[slot].Key = v.Operator
 	}
@@ -181,7 +183,7 @@ func (t *sitting) set(_ format.Address, args format.Values) fault {
 	if f != nil {
 		return f
 	}
-	name, value, mostRows := args[0].Data, args[1], t.genesis.MaxRows()
+	name, value, mostRows := args[0].Data, args[1], t.mostRows()
 	switch {
 	case name == "council" && value.Kind == address && t.hasFormat3():
 		f = t.nominate(c, value.Address())

@@ -126,7 +126,7 @@ func (c *chain) commit(o *order.Ordering, batches []*format.Batch, segments []in
 		must.Do(c.Book().Add(must.Get(genesis.ParseCharter(charter.Encode()))))
 	}
 	c.records, c.batches = append(c.records, record.Encode()), append(c.batches, batches)
-	c.keys = append(c.keys, record.KeyPieces()...)
+	c.keys = append(c.keys, record.Pieces()...)
 	if c.beforeAdvance != nil {
 		c.beforeAdvance(s)
 	}

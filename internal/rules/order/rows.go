@@ -18,7 +18,7 @@ func (t *sitting) row(account format.Address) (format.Row, bool) {
 	if row, ok := t.changed[account]; ok {
 		return row, true
 	}
-	row, ok := t.table.find(account)
+	row, ok := t.fetched.find(t.table, account)
 	return t.refilled(t.genesis, row, t.height), ok
 }
 
@@ -56,14 +56,22 @@ func (t *sitting) seatOperators(c *genesis.Charter) {
 	}
 }
 
-// provideWith is [sitting.provide] with so many rows beyond the first charter's limit. The council may have lowered that below the table's size.
+// mostRows returns the highest limit that the council may set.
+func (t *sitting) mostRows() uint64 {
+	if t.charter(t.height).Format >= genesis.Format4 {
+		return genesis.MostRows
+	}
+	return t.genesis.MaxRows()
+}
+
+// provideWith is [sitting.provide] with so many rows beyond [sitting.mostRows]. The council may have lowered the limit below the table's size.
 func (t *sitting) provideWith(spare uint64, account format.Address) (format.Row, fault) {
 	row, ok := t.row(account)
 	if ok {
 		return row, nil
 	}
 	slot := t.table.count + t.opened
-	if limit := t.charter(t.height).MaxRows; uint64(slot) >= limit && (spare == 0 || uint64(slot) >= t.genesis.MaxRows()+spare) {
+	if limit := t.charter(t.height).MaxRows; uint64(slot) >= limit && (spare == 0 || uint64(slot) >= t.mostRows()+spare) {
 		return row, reject(format.CodeTableFull, "the charter allows %d rows", limit)
 	}
 	row = format.Row{Slot: slot, Account: account, Lock: account, AsOf: t.height, MaxRanges: format.DefaultRanges}

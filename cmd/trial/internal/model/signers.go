@@ -7,8 +7,8 @@ import (
 	"tidewater.example/megablock/format"
 )
 
-// How many ranges of references an account has room for after a cut, and within one.
-const rangesKept, rangesInCut = 16, 256
+// How many ranges of references an account has room for after a cut, before format 4 and from then on, and within a cut.
+const oldRangesKept, rangesKept, rangesInCut = 16, 128, 256
 
 // mostGrowth is what a leg can buy. A transaction that asks for more is rejected before its keys or times are looked at.
 const mostGrowth = 16 << 20
@@ -20,6 +20,8 @@ type Signers struct {
 	books           map[format.Address]*references
 	touched         []*references // by the cut
 	keys            keys
+	// OldFormat says that the network has one before 4.
+	OldFormat bool
 }
 
 // references are the numbers that an account has used from its floor up, as spans that do not touch.
@@ -149,8 +151,12 @@ func (s *Signers) Free(tx *format.Tx, time int64) {
 
 // Close ends a cut.
 func (s *Signers) Close() {
+	kept := rangesKept
+	if s.OldFormat {
+		kept = oldRangesKept
+	}
 	for _, book := range s.touched {
-		book.keep(rangesKept)
+		book.keep(kept)
 	}
 	for account, lock := range s.relocked {
 		s.locks[account] = lock

@@ -13,9 +13,20 @@ import (
 const (
 	tagPiece = 'J'
 	tagBytes = len(format.KeyTag{})
-	// MaxPieceBytes has room for a tag of each transaction of a cut, and of each bundle that may wait. Either takes over 128 bytes.
-	MaxPieceBytes = 16 << 20
+	// maxKeyPieceBytes has room for a tag of each transaction of a cut, and of each bundle that may wait. Either takes over 128 bytes.
+	// maxRowPieceBytes has room for the rows that a cut may change, for one with 128 ranges of each such bundle, and for a sweep.
+	maxKeyPieceBytes, maxRowPieceBytes = 16 << 20, 512 << 20
+	// Rows stands for the end of the log of the accounts' rows, which has none. That log is stored and fetched as those of the keys are.
+	Rows Minute = math.MaxInt32
 )
+
+// MaxPieceBytes bounds a piece of the log with some end.
+func MaxPieceBytes(end Minute) int {
+	if end == Rows {
+		return maxRowPieceBytes
+	}
+	return maxKeyPieceBytes
+}
 
 // A Link names a piece of a log. The zero value comes before the first.
 type Link struct {
@@ -23,9 +34,11 @@ type Link struct {
 	Hash   format.Hash
 }
 
-func (l Link) append(b []byte) []byte { return append(codec.AppendUint(b, l.Height), l.Hash[:]...) }
+// Append appends the link's encoding to b.
+func (l Link) Append(b []byte) []byte { return append(codec.AppendUint(b, l.Height), l.Hash[:]...) }
 
-func readLink(r *codec.Reader) (l Link) {
+// ReadLink reads what [Link.Append] wrote.
+func ReadLink(r *codec.Reader) (l Link) {
 	l.Height = format.Height(r.Uint())
 	r.Fill(l.Hash[:])
 	return l
@@ -36,7 +49,12 @@ type Log struct {
 	End   Minute
 	Count int // of the keys that are in it now
 	Tip   Link
+	// From is the first height whose piece is still needed. Only the log of [Rows] has one.
+	From format.Height
 }
+
+// Above returns the height above which a node needs the pieces, if it has the state after some height.
+func (l Log) Above(earlier format.Height) format.Height { return max(earlier, max(l.From, 1)-1) }
 
 // Logs are sorted by their ends.
 type Logs []Log
@@ -56,7 +74,7 @@ func (logs Logs) Count() (count int) {
 // Encode returns the encoding of the tips, which is empty if there are none.
 func (logs Logs) Encode() (b []byte) {
 	for _, l := range logs {
-		b = l.Tip.append(codec.AppendUint(codec.AppendUint(b, uint64(l.End)), l.Count))
+		b = l.Tip.Append(codec.AppendUint(codec.AppendUint(b, uint64(l.End)), l.Count))
 	}
 	return b
 }
@@ -65,7 +83,7 @@ func (logs Logs) Encode() (b []byte) {
 func ParseLogs(b []byte) (Logs, error) {
 	return codec.Parse(b, func(r *codec.Reader) (logs Logs) {
 		for r.Len() > 0 && r.Err() == nil {
-			logs = append(logs, Log{Minute(r.Int(math.MaxInt32, "end")), r.Int(math.MaxInt32, "count"), readLink(r)})
+			logs = append(logs, Log{End: Minute(r.Int(math.MaxInt32, "end")), Count: r.Int(math.MaxInt32, "count"), Tip: ReadLink(r)})
 		}
 		return logs
 	})
@@ -78,23 +96,34 @@ type Piece struct {
 	Bytes  []byte
 }
 
-// A body is a piece taken apart. No tag is in it twice.
+// Extend adds a height's piece to the log.
+func (l *Log) Extend(height format.Height, body []byte) Piece {
+	encoded := append(l.Tip.Append(append(make([]byte, 0, 64+len(body)), tagPiece)), body...)
+	l.Tip = Link{height, format.Sum(encoded)}
+	return Piece{l.End, height, encoded}
+}
+
+// cutPiece returns the link in a piece, and the body after it.
+func cutPiece(encoded []byte) (previous Link, body []byte, _ error) {
+	r := codec.NewReader(encoded)
+	r.Tag(tagPiece, "a piece of a log")
+	previous, body = ReadLink(r), r.Take(r.Len())
+	return previous, body, r.Close()
+}
+
+// A body is that of a piece of keys. No tag is in it twice.
 type body struct {
-	previous      Link
 	entered, left []byte // tags
 }
 
 func (l *Log) extend(height format.Height, b body) Piece {
-	encoded := append(make([]byte, 0, 64+len(b.entered)+len(b.left)), tagPiece)
-	encoded = codec.AppendBytes(codec.AppendBytes(l.Tip.append(encoded), b.entered), b.left)
-	l.Count, l.Tip = l.Count+(len(b.entered)-len(b.left))/tagBytes, Link{height, format.Sum(encoded)}
-	return Piece{l.End, height, encoded}
+	l.Count += (len(b.entered) - len(b.left)) / tagBytes
+	return l.Extend(height, codec.AppendBytes(codec.AppendBytes(make([]byte, 0, 16+len(b.entered)+len(b.left)), b.entered), b.left))
 }
 
 func parseBody(encoded []byte) (body, error) {
 	return codec.Parse(encoded, func(r *codec.Reader) body {
-		r.Tag(tagPiece, "a piece of a log of keys")
-		b := body{readLink(r), r.Bytes(MaxPieceBytes, "entered"), r.Bytes(MaxPieceBytes, "left")}
+		b := body{r.Bytes(maxKeyPieceBytes, "entered"), r.Bytes(maxKeyPieceBytes, "left")}
 		if len(b.entered)%tagBytes != 0 || len(b.left)%tagBytes != 0 {
 			r.Fail("a part of a tag")
 		}
@@ -104,14 +133,14 @@ func parseBody(encoded []byte) (body, error) {
 
 // Previous returns the link in a piece, without verifying it.
 func Previous(encoded []byte) (Link, error) {
-	b, err := parseBody(encoded)
-	return b.previous, err
+	previous, _, err := cutPiece(encoded)
+	return previous, err
 }
 
 // Follow verifies that a link names some bytes, and returns the link to the piece before.
 func (l Link) Follow(encoded []byte) (Link, error) {
 	if format.Sum(encoded) != l.Hash {
-		return Link{}, fmt.Errorf("the keys of height %d do not match the node's root", l.Height)
+		return Link{}, fmt.Errorf("the keys or rows of height %d do not match the node's root", l.Height)
 	}
 	return Previous(encoded)
 }
@@ -121,18 +150,20 @@ type Archive interface {
 	KeyPiece(end Minute, height format.Height) ([]byte, error)
 }
 
-// walk verifies a log's pieces above a height, newest first.
-func (l Log) walk(archive Archive, above format.Height, visit func(body)) error {
-	for link := l.Tip; link.Height > above; {
+// Walk verifies the pieces that are needed after an earlier height, and shows their bodies, newest first.
+func (l Log) Walk(archive Archive, earlier format.Height, visit func(body []byte) error) error {
+	for link := l.Tip; link.Height > l.Above(earlier); {
 		encoded, err := archive.KeyPiece(l.End, link.Height)
 		if err == nil {
 			link, err = link.Follow(encoded)
 		}
+		if err == nil {
+			_, body, _ := cutPiece(encoded) // Follow has parsed it.
+			err = visit(body)
+		}
 		if err != nil {
 			return err
 		}
-		b, _ := parseBody(encoded) // Follow has parsed it.
-		visit(b)
 	}
 	return nil
 }
@@ -140,7 +171,7 @@ func (l Log) walk(archive Archive, above format.Height, visit func(body)) error 
 // Check fails unless an archive has every piece of the logs above a height.
 func (logs Logs) Check(archive Archive, above format.Height) error {
 	for _, l := range logs {
-		if err := l.walk(archive, above, func(body) {}); err != nil {
+		if err := l.Walk(archive, above, func([]byte) error { return nil }); err != nil {
 			return err
 		}
 	}
@@ -158,7 +189,8 @@ func Restore(earlier Keys, height format.Height, logs Logs, time int64, archive 
 		// Going backward, the first mention of a tag says where it has ended up.
 		var entered []format.KeyTag
 		left := map[format.KeyTag]struct{}{}
-		err := l.walk(archive, height, func(b body) {
+		err := l.Walk(archive, height, func(encoded []byte) error {
+			b, err := parseBody(encoded)
 			for tag := range slices.Chunk(b.entered, tagBytes) {
 				if _, gone := left[format.KeyTag(tag)]; !gone {
 					entered = append(entered, format.KeyTag(tag))
@@ -167,6 +199,7 @@ func Restore(earlier Keys, height format.Height, logs Logs, time int64, archive 
 			for tag := range slices.Chunk(b.left, tagBytes) {
 				left[format.KeyTag(tag)] = struct{}{}
 			}
+			return err
 		})
 		if err != nil {
 			return Keys{}, err

@@ -274,8 +274,10 @@ type GetAccountRequest struct {
 	Reference uint64 `protobuf:"varint,3,opt,name=reference,proto3" json:"reference,omitempty"`
 	// Or else one of its idempotency keys.
 	IdempotencyKey []byte `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Asks for the proof of the row, or of its absence.
+	Prove         bool `protobuf:"varint,5,opt,name=prove,proto3" json:"prove,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetAccountRequest) Reset() {
@@ -336,6 +338,13 @@ func (x *GetAccountRequest) GetIdempotencyKey() []byte {
 	return nil
 }
 
+func (x *GetAccountRequest) GetProve() bool {
+	if x != nil {
+		return x.Prove
+	}
+	return false
+}
+
 type GetAccountResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -353,7 +362,11 @@ type GetAccountResponse struct {
 	// be a duplicate.
 	KeyUsed bool `protobuf:"varint,7,opt,name=key_used,json=keyUsed,proto3" json:"key_used,omitempty"`
 	// The time of the height. No later height orders a payment with an earlier deadline.
-	TimeUnixMs    int64 `protobuf:"varint,8,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	TimeUnixMs int64 `protobuf:"varint,8,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	// If asked for, and from charter format 4 on: the proof that docs/reference/charter.md
+	// describes, and the certificate of the height.
+	Proof         []byte `protobuf:"bytes,9,opt,name=proof,proto3" json:"proof,omitempty"`
+	Certificate   []byte `protobuf:"bytes,10,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +455,20 @@ func (x *GetAccountResponse) GetTimeUnixMs() int64 {
 		return x.TimeUnixMs
 	}
 	return 0
+}
+
+func (x *GetAccountResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *GetAccountResponse) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
 }
 
 type GetVotesRequest struct {
@@ -635,13 +662,14 @@ const file_megablock_api_v1_charter_proto_rawDesc = "" +
 	"min_height\x18\x02 \x01(\x04R\tminHeight\"F\n" +
 	"\x16GetHeightProofResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof\"\x93\x01\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"\xa9\x01\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x02 \x01(\x04R\tminHeight\x12\x1c\n" +
 	"\treference\x18\x03 \x01(\x04R\treference\x12'\n" +
-	"\x0fidempotency_key\x18\x04 \x01(\fR\x0eidempotencyKey\"\xd7\x01\n" +
+	"\x0fidempotency_key\x18\x04 \x01(\fR\x0eidempotencyKey\x12\x14\n" +
+	"\x05prove\x18\x05 \x01(\bR\x05prove\"\x8f\x02\n" +
 	"\x12GetAccountResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x10\n" +
 	"\x03row\x18\x02 \x01(\fR\x03row\x12\x16\n" +
@@ -651,7 +679,10 @@ const file_megablock_api_v1_charter_proto_rawDesc = "" +
 	"\asettled\x18\x06 \x01(\bR\asettled\x12\x19\n" +
 	"\bkey_used\x18\a \x01(\bR\akeyUsed\x12 \n" +
 	"\ftime_unix_ms\x18\b \x01(\x03R\n" +
-	"timeUnixMs\"0\n" +
+	"timeUnixMs\x12\x14\n" +
+	"\x05proof\x18\t \x01(\fR\x05proof\x12 \n" +
+	"\vcertificate\x18\n" +
+	" \x01(\fR\vcertificate\"0\n" +
 	"\x0fGetVotesRequest\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x01 \x01(\x04R\tminHeight\"w\n" +

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file megablock/api/v1/charter.proto.
  */
 export const file_megablock_api_v1_charter: GenFile = /*@__PURE__*/
-  fileDesc("Ch5tZWdhYmxvY2svYXBpL3YxL2NoYXJ0ZXIucHJvdG8SEG1lZ2FibG9jay5hcGkudjEiNAoPR2V0TGlua3NSZXF1ZXN0Eg0KBWZpcnN0GAEgASgNEhIKCm1pbl9oZWlnaHQYAiABKAQiaQoQR2V0TGlua3NSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFbGlua3MYAiADKAwSEwoLY2VydGlmaWNhdGUYAyABKAwSEwoLbm9kZV9oYXNoZXMYBCABKAwSDAoEaGVhZBgFIAEoDCI7ChVHZXRIZWlnaHRQcm9vZlJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEhIKCm1pbl9oZWlnaHQYAiABKAQiNwoWR2V0SGVpZ2h0UHJvb2ZSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFcHJvb2YYAiABKAwiZAoRR2V0QWNjb3VudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoCRISCgptaW5faGVpZ2h0GAIgASgEEhEKCXJlZmVyZW5jZRgDIAEoBBIXCg9pZGVtcG90ZW5jeV9rZXkYBCABKAwilwEKEkdldEFjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSCwoDcm93GAIgASgMEg4KBmNyZWRpdBgDIAEoBBIMCgRyYXRlGAQgASgEEg0KBXF1b3RhGAUgASgEEg8KB3NldHRsZWQYBiABKAgSEAoIa2V5X3VzZWQYByABKAgSFAoMdGltZV91bml4X21zGAggASgDIiUKD0dldFZvdGVzUmVxdWVzdBISCgptaW5faGVpZ2h0GAEgASgEImAKEEdldFZvdGVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEg4KBm51bWJlchgCIAEoBBIsCgV2b3RlcxgDIAMoCzIdLm1lZ2FibG9jay5hcGkudjEuQ291bmNpbFZvdGUiQQoLQ291bmNpbFZvdGUSDAoEc2xvdBgBIAEoDRIOCgZtb3Rpb24YAiABKAkSFAoMdGltZV91bml4X21zGAMgASgDQjpaOHRpZGV3YXRlci5leGFtcGxlL21lZ2FibG9jay9wcm90by9tZWdhYmxvY2svYXBpL3YxO2FwaXYxYgZwcm90bzM");
+  fileDesc("Ch5tZWdhYmxvY2svYXBpL3YxL2NoYXJ0ZXIucHJvdG8SEG1lZ2FibG9jay5hcGkudjEiNAoPR2V0TGlua3NSZXF1ZXN0Eg0KBWZpcnN0GAEgASgNEhIKCm1pbl9oZWlnaHQYAiABKAQiaQoQR2V0TGlua3NSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFbGlua3MYAiADKAwSEwoLY2VydGlmaWNhdGUYAyABKAwSEwoLbm9kZV9oYXNoZXMYBCABKAwSDAoEaGVhZBgFIAEoDCI7ChVHZXRIZWlnaHRQcm9vZlJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEhIKCm1pbl9oZWlnaHQYAiABKAQiNwoWR2V0SGVpZ2h0UHJvb2ZSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFcHJvb2YYAiABKAwicwoRR2V0QWNjb3VudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoCRISCgptaW5faGVpZ2h0GAIgASgEEhEKCXJlZmVyZW5jZRgDIAEoBBIXCg9pZGVtcG90ZW5jeV9rZXkYBCABKAwSDQoFcHJvdmUYBSABKAgiuwEKEkdldEFjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSCwoDcm93GAIgASgMEg4KBmNyZWRpdBgDIAEoBBIMCgRyYXRlGAQgASgEEg0KBXF1b3RhGAUgASgEEg8KB3NldHRsZWQYBiABKAgSEAoIa2V5X3VzZWQYByABKAgSFAoMdGltZV91bml4X21zGAggASgDEg0KBXByb29mGAkgASgMEhMKC2NlcnRpZmljYXRlGAogASgMIiUKD0dldFZvdGVzUmVxdWVzdBISCgptaW5faGVpZ2h0GAEgASgEImAKEEdldFZvdGVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEg4KBm51bWJlchgCIAEoBBIsCgV2b3RlcxgDIAMoCzIdLm1lZ2FibG9jay5hcGkudjEuQ291bmNpbFZvdGUiQQoLQ291bmNpbFZvdGUSDAoEc2xvdBgBIAEoDRIOCgZtb3Rpb24YAiABKAkSFAoMdGltZV91bml4X21zGAMgASgDQjpaOHRpZGV3YXRlci5leGFtcGxlL21lZ2FibG9jay9wcm90by9tZWdhYmxvY2svYXBpL3YxO2FwaXYxYgZwcm90bzM");
 
 /**
  * @generated from message megablock.api.v1.GetLinksRequest
@@ -166,6 +166,13 @@ export type GetAccountRequest = Message<"megablock.api.v1.GetAccountRequest"> & 
    * @generated from field: bytes idempotency_key = 4;
    */
   idempotencyKey: Uint8Array;
+
+  /**
+   * Asks for the proof of the row, or of its absence.
+   *
+   * @generated from field: bool prove = 5;
+   */
+  prove: boolean;
 };
 
 /**
@@ -231,6 +238,19 @@ export type GetAccountResponse = Message<"megablock.api.v1.GetAccountResponse"> 
    * @generated from field: int64 time_unix_ms = 8;
    */
   timeUnixMs: bigint;
+
+  /**
+   * If asked for, and from charter format 4 on: the proof that docs/reference/charter.md
+   * describes, and the certificate of the height.
+   *
+   * @generated from field: bytes proof = 9;
+   */
+  proof: Uint8Array;
+
+  /**
+   * @generated from field: bytes certificate = 10;
+   */
+  certificate: Uint8Array;
 };
 
 /**

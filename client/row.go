@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+// Row returns an account's row, or nil if it has none, and the height after which that was so. From charter format 4 on either
+// has a proof. Before that it takes an [Agreement]. It ignores [ReadOptions.Height].
+func (c *Client) Row(ctx context.Context, account format.Address, o ReadOptions) (*format.Row, format.Height, error) {
+	a, _, err := findRow(ctx, c, account, o, func(row format.Row) string {
+		row.AsOf = 0
+		return string(row.Append(nil))
+	})
+	return a.row, a.height, err
+}
+
+// Lock returns what acts for an account: a key, or the hash of a policy. It ignores [ReadOptions.Height].
+// A proof counts as [OfAThird], since a quorum has signed its root.
+func (c *Client) Lock(ctx context.Context, account format.Address, o ReadOptions) (format.Address, Agreement, error) {
+	a, agreement, err := findRow(ctx, c, account, o, func(row format.Row) format.Address { return row.Lock })
+	if err != nil {
+		return format.Address{}, 0, err
+	}
+	return a.of(account).Lock, agreement, nil
+}
+
+// findRow has one node prove a row if the client has seen a height with format 4. Otherwise nodes must agree on its gist.
+func findRow[G comparable](ctx context.Context, c *Client, account format.Address, o ReadOptions, gistOf func(format.Row) G) (rowAnswer, Agreement, error) {
+	o.Height = 0
+	if c.genesis.Format >= genesis.Format4 {
+		if err := c.orient(ctx, o); err != nil {
+			return rowAnswer{}, 0, err
+		}
+	}
+	height := c.Height()
+	if c.verifier.book.At(height).Format < genesis.Format4 {
+		return agreeOnAccount(ctx, c, format.Subject{Account: account}, o, func(a rowAnswer) G { return gistOf(a.of(account)) })
+	}
+	o.MinHeight = max(o.MinHeight, height)
+	r := c.newReading(o)
+	a, err := ask(ctx, c, o, func(ctx context.Context, l *link) (rowAnswer, error) {
+		response, err := l.service.GetAccount(ctx, connect.NewRequest(&apiv1.GetAccountRequest{Account: account.String(), MinHeight: uint64(r.least), Prove: true}))
+		if err != nil {
+			return rowAnswer{}, err
+		}
+		return r.provenRow(account, response.Msg)
+	})
+	return a, OfAThird, err
+}
+
+func (r reading) provenRow(account format.Address, reply *apiv1.GetAccountResponse) (rowAnswer, error) {
+	certificate, err := r.verify(reply.GetHeight(), reply.GetCertificate())
+	if err != nil {
+		return rowAnswer{}, err
+	}
+	m := certificate.Manifest
+	row, err := format.VerifyRow(reply.GetProof(), account, m.Node.Root)
+	if err != nil {
+		return rowAnswer{}, unverifiable("the row of %s: %w", account.Checksummed(), err)
+	}
+	if row != nil {
+		*row = row.Refilled(m.Height, r.verifier.book.Genesis().Window)
+	}
+	return rowAnswer{row: row, height: m.Height, time: m.Time}, nil
+}
