@@ -75,7 +75,7 @@ func (c *Client) launch(f *flight) {
 		f.id = tx.ID
 		f.Bytes = tx.Bytes
 		f.footprint = c.footprint(tx)
-		if _, reference := tx.Reference(); reference != 0 && !f.hasTurn {
+		if !f.hasTurn && tx.Sections().Reference != 0 {
 			c.launchInTurn(f, c.join(tx.Reference()))
 			return
 		}

@@ -14,7 +14,7 @@ func TestOneNodeProvesARowOrItsAbsence(t *testing.T) {
 	n, lock := withKeys(t), format.Address{7}
 	n.Offer(n.Sign(1, n.Height()+2, client.NodeLeg("lock", lock.Value())))
 	n.Commit(apitest.Plan{})
-	c := n.client(n.endpoints()[0])
+	c := n.clientOf(n.endpoints()[0])
 	if got, agreement, err := c.Lock(t.Context(), payer, client.ReadOptions{}); got != lock || agreement != client.OfAThird {
 		t.Errorf("the lock is %s, by agreement %d: %v", got, agreement, err)
 	}

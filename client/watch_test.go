@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +19,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/must"
+	ts "tidewater.example/megablock/internal/base/typescripttest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -109,11 +112,18 @@ func (n *till) watch(t *testing.T, c *client.Client, agreement client.Agreement,
 	}
 }
 
+// watchInTypeScript has that client follow the same from the first height to the newest.
+func (n *till) watchInTypeScript(t *testing.T) {
+	want := must.Get(json.Marshal([]any{n.want, true}))
+	ts.Concludes(t, "^"+regexp.QuoteMeta(string(want))+"$", n.Genesis, 0, ts.Question{"watch", [][]byte{shop[:], stall[:]}, 1, n.Height()})
+}
+
 func TestAWatchSeesEachPaymentOnceWhileNodesStop(t *testing.T) {
 	t.Parallel()
 	n := newTill(t, 1, 1, 1, 1)
 	n.trade()
 	n.watch(t, n.client(), client.OfAThird, func() {}, n.nodes[0].Stop, n.nodes[1].Stop)
+	n.watchInTypeScript(t)
 }
 
 func TestAWatchSettlesForTheEndpointsThatItHas(t *testing.T) {
@@ -175,6 +185,7 @@ func TestOneNodeCannotMisleadOrStallAWatch(t *testing.T) {
 					}))
 				}
 				n.watch(t, n.client(), client.OfAThird, func() {}, func() {})
+				n.watchInTypeScript(t)
 			})
 		}
 	}
@@ -211,6 +222,7 @@ func TestAWatchNeverPassesOverWhatIsPruned(t *testing.T) {
 	if refusal, _ := errors.AsType[*client.Error](err); refusal == nil || refusal.Code != apiv1.ErrorCode_ERROR_CODE_PRUNED {
 		t.Errorf("it ends with %v", err)
 	}
+	ts.Concludes(t, "^Refused.*PRUNED", n.Genesis, 0, ts.Question{"watch", [][]byte{shop[:]}, 5, n.Height()})
 }
 
 func TestANodeRefusesAWatchThatItCannotServe(t *testing.T) {

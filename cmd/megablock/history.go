@@ -24,23 +24,34 @@ type historyFlags struct {
 func (c *cli) historyCommand() *cobra.Command {
 	var f historyFlags
 	cmd := c.asks(&cobra.Command{
-		Use:   "history @ACCOUNT|APPLICATION",
+		Use:   "history @ACCOUNT...|APPLICATION",
 		Short: "List or follow the transactions that touched an account or an application",
 		Long: `It lists the newest first, or with --after the oldest first, and ends with the cursor to go on from. A height is a cursor too.
 An account's history has what it sent or was a party to, and what applied with its address in a call, a value or an event.
 Each entry is verified. That none is left out is the word of over a third of the power, if the nodes that keep those heights have that.`,
-		Example: "  megablock history @alice\n  megablock history @alice --after 1 --follow",
-		Args:    cobra.ExactArgs(1),
+		Example: "  megablock history @alice\n  megablock history @alice --after 1 --follow\n  megablock history @alice @bob @carol --follow",
+		Args:    cobra.RangeArgs(1, format.MaxWatchedAccounts),
 	}, func(ctx context.Context, s *session, args []string) (view, error) {
-		q, err := s.historyQuery(ctx, args[0], f)
-		if err != nil {
-			return nil, err
+		var (
+			q        client.HistoryQuery
+			accounts []format.Address
+			err      error
+		)
+		for _, word := range args {
+			if q, err = s.historyQuery(ctx, word, f); err != nil {
+				return nil, err
+			} else if q.Application == "" {
+				accounts = append(accounts, q.Account)
+			}
+		}
+		if len(args) > 1 && (!f.follow || len(accounts) < len(args)) {
+			return nil, errors.New("name one account or application, or several accounts with --follow")
 		}
 		if _, err := s.Sync(ctx); err != nil {
 			return nil, err
 		}
 		if f.follow {
-			return nil, c.followHistory(s, q)
+			return nil, c.followHistory(s, q, accounts)
 		}
 		return s.listHistory(ctx, q, f.limit)
 	})
@@ -82,28 +93,6 @@ func (s *session) listHistory(ctx context.Context, q client.HistoryQuery, limit 
 		q.Cursor, v.Next, v.Done, v.Oldest, v.Height = page.Next, page.Next, page.Done, page.Oldest, page.Height
 	}
 	return v, nil
-}
-
-// followHistory goes on beyond --timeout.
-func (c *cli) followHistory(s *session, q client.HistoryQuery) error {
-	if q.NewestFirst {
-		q.Cursor.Height = s.Height() + 1
-	}
-	c.note("following from %s", q.Cursor)
-	for e, err := range s.Subscribe(s.lasting, q.Subject, q.Cursor, client.ReadOptions{}) {
-		if s.lasting.Err() != nil {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("%w\nGo on with --after %s", err, q.Cursor)
-		}
-		entry := s.viewEntry(s.lasting, e)
-		c.keepFloor(s)
-		if err := c.show(entry); err != nil {
-			return err
-		}
-		q.Cursor = e.After()
-	}
-	return nil
 }
 
 type entryView struct {

@@ -325,3 +325,34 @@ func TestTheEscapesOfADatabasesURLAreNoVariables(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowingShowsEachEntryOfItsAccountsOnce(t *testing.T) {
+	one, other := format.Address{1}, format.Address{2}
+	for accounts, want := range map[string]int{"@" + one.Checksummed(): 2, "@" + one.Checksummed() + " @" + other.Checksummed(): 4} {
+		d := newDesk(t)
+		trade := func() {
+			for _, payee := range []format.Address{{3}, one, other} {
+				d.chain.Offer(d.chain.Sign(0, d.chain.Height()+2, format.Leg{App: apitest.Sink, Call: format.EncodeCall("pay", payee.Value())}))
+			}
+			d.chain.Commit(apitest.Plan{})
+		}
+		trade()
+		ctx, stop := context.WithCancel(t.Context())
+		shown := map[string]bool{}
+		read := writerFunc(func(entry []byte) {
+			if shown[string(entry)] || strings.Contains(string(entry), format.Address{3}.Checksummed()) {
+				t.Errorf("it shows %s", entry)
+			}
+			switch shown[string(entry)] = true; len(shown) {
+			case 1:
+				trade()
+			case want:
+				stop()
+			}
+		})
+		err := (&cli{stdout: read, stderr: io.Discard}).run(ctx, strings.Fields("history "+accounts+" --json --after 1 --follow --timeout 10m --home "+string(d.home)))
+		if stop(); len(shown) != want {
+			t.Errorf("it shows %d entries of %d: %v", len(shown), want, err)
+		}
+	}
+}

@@ -254,12 +254,14 @@ type movementView struct {
 	Balance      string        `json:"balance"`
 	Reference    string        `json:"reference,omitempty"`
 	Memo         string        `json:"memo,omitempty"`
+	Key          string        `json:"idempotency_key,omitempty"`
+	TookEffect   string        `json:"took_effect"`
 }
 
 func (u units) viewMovement(l sqlindex.Line) movementView {
 	return movementView{
 		statementTime(l.Time), l.Height, l.Transaction, l.Leg, l.Method, l.Counterparty,
-		u[l.Asset].name, u[l.Asset].text(l.Amount), u[l.Asset].text(l.Balance), l.Reference, l.Memo,
+		u[l.Asset].name, u[l.Asset].text(l.Amount), u[l.Asset].text(l.Balance), l.Reference, l.Memo, l.Key, statementTime(l.TookEffect),
 	}
 }
 
@@ -272,7 +274,7 @@ func (u unit) text(amount *big.Int) string {
 }
 
 func (v statementView) writeText(w io.Writer) {
-	fmt.Fprintln(w, "time\ttransaction\tmethod\tcounterparty\tasset\tamount\tbalance\tmemo")
+	fmt.Fprintln(w, "time\ttransaction\tmethod\tcounterparty\tasset\tamount\tbalance\tmemo\tkey")
 	for _, m := range v.Movements {
 		if m.Counterparty != "" {
 			m.Counterparty = v.accounts.withNames("@" + m.Counterparty)
@@ -280,7 +282,13 @@ func (v statementView) writeText(w io.Writer) {
 		if m.Memo != "" {
 			m.Memo = printable.Line(m.Memo)
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", m.Time, m.Transaction, m.Method, m.Counterparty, m.Asset, m.Amount, m.Balance, m.Memo)
+		if m.Key != "" {
+			m.Key = printable.Line(m.Key)
+		}
+		if m.TookEffect != m.Time {
+			m.Time += " (as of " + m.TookEffect + ")"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", m.Time, m.Transaction, m.Method, m.Counterparty, m.Asset, m.Amount, m.Balance, m.Memo, m.Key)
 	}
 	fmt.Fprintln(w, "\nasset\topening\tclosing")
 	for _, b := range v.Balances {
@@ -292,7 +300,7 @@ func (v statementView) writeText(w io.Writer) {
 
 func writeCSV(w io.Writer, u units, lines iter.Seq2[sqlindex.Line, error]) error {
 	out := csv.NewWriter(w)
-	_ = out.Write([]string{"time", "height", "transaction", "leg", "method", "counterparty", "asset", "amount", "balance", "reference", "memo"}) // Error tells
+	_ = out.Write([]string{"time", "height", "transaction", "leg", "method", "counterparty", "asset", "amount", "balance", "reference", "memo", "idempotency_key", "took_effect"}) // Error tells
 	for line, err := range lines {
 		if err != nil {
 			return err
@@ -307,7 +315,7 @@ func writeCSV(w io.Writer, u units, lines iter.Seq2[sqlindex.Line, error]) error
 		}
 		if err := out.Write([]string{
 			m.Time, fmt.Sprint(m.Height), m.Transaction, strconv.Itoa(m.Leg), m.Method, m.Counterparty,
-			textCell(m.Asset), m.Amount, m.Balance, textCell(m.Reference), textCell(m.Memo),
+			textCell(m.Asset), m.Amount, m.Balance, textCell(m.Reference), textCell(m.Memo), textCell(m.Key), m.TookEffect,
 		}); err != nil {
 			return err
 		}

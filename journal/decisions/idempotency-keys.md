@@ -25,5 +25,4 @@ Payment systems have their own keys: a UUID, an order number, an end-to-end ID. 
 ## What is not built
 
 - The most keys that a network holds is a constant, not a field of the charter.
-- The SQL index, statements and the page do not show a payment's key.
 - An account with several keys cannot pay its own fee for a keyed payment, as with any transaction that has times.

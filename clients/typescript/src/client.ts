@@ -18,6 +18,7 @@ import { revoke } from "./net/revoke.js";
 import { type Limits, NotYet, Router } from "./net/router.js";
 import { Sender } from "./net/sender.js";
 import { after, idle, sleep } from "./net/timers.js";
+import { type Activity, Watch } from "./net/watch.js";
 import { agreeOnAccount, testRow } from "./net/witnesses.js";
 import { ReferenceTurns, SharedSigning } from "./queues.js";
 import type { Query, Row, Schema } from "./schema.js";
@@ -505,6 +506,20 @@ export class Client {
       const page = await this.history(subject, { ...limits, cursor, limit: 200, wait: true });
       cursor = page.next;
       yield page;
+    }
+  }
+
+  /**
+   * Follows up to 10,000 accounts on one stream, from a height on, and yields a height at a time. It moves between nodes as they fail, lie or lag, and repeats
+   * nothing. Store each `height` along with what you make of its entries, and resume from the next. `timeoutMs` bounds the wait for each, and by default nothing does.
+   */
+  async *watch(accounts: Address[], from: number, limits: Limits = {}): AsyncGenerator<Activity, never> {
+    const watch = new Watch(this.#chain, accounts, from);
+    try {
+      await this.#refresh(limits);
+      for (;;) yield await watch.next(limits);
+    } finally {
+      watch.close();
     }
   }
 

@@ -10,6 +10,7 @@ export type { Page } from "./net/histories.js";
 export type { Endpoint } from "./net/node.js";
 export type { Payment } from "./net/payments.js";
 export type { Limits } from "./net/router.js";
+export type { Activity } from "./net/watch.js";
 export { type Application, application, type Query, query, type Row, row, type Schema } from "./schema.js";
 export { actingFor, Key, type Once, Proposal, type Signer, type Terms, type Transaction } from "./signing.js";
 export type { Certificate } from "./verify/certificate.js";

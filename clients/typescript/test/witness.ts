@@ -108,6 +108,13 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
     return [state, entry?.receipt.id, copy?.outcome.status];
   },
   revoke: async (file: string, seed: string) => (await client().revoke(Proposal.parse(file), { key: new Key(bytes(seed)) })).state,
+  watch: async (accounts: string[], from: number, last: number) => {
+    const ids = [];
+    for await (const { height, entries, confirmed } of client().watch(accounts.map((account) => new Address(bytes(account))), from, patient)) {
+      ids.push(...entries.map((entry) => entry.receipt.id));
+      if (height >= last) return [ids, confirmed];
+    }
+  },
   userOf: async (account: string, reference: number) => (await client().reference(new Address(bytes(account)), BigInt(reference), patient))?.receipt.id,
   // Each step is a link, or a height and its certificate. The answer has the verifier's height after each, or 0 if it refused the step.
   heights: (steps: (string | [number, string])[]) => {

@@ -71,6 +71,10 @@ type transaction struct {
 	Legs      []leg          `json:"legs,omitempty"`
 	Memo      string         `json:"memo,omitempty"` // its start, quoted
 	Reference uint64         `json:"reference,omitempty,string"`
+	// A keyed payment has its key, and its deadline and the time at which it took effect, if it has, in Unix milliseconds.
+	Key        []byte `json:"key,omitempty"`
+	Deadline   int64  `json:"deadline,omitempty"`
+	TookEffect int64  `json:"tookEffect,omitempty"`
 	// Bytes lets the page check those against the ID, while the node is not current and so serves no history.
 	Bytes []byte `json:"bytes,omitempty"`
 
@@ -214,11 +218,26 @@ func (p *page) tell(sub subBlock, segment format.Height, index int, result forma
 			t.Legs[i].Party = txs[at].Actor(i)
 		}
 		t.Reference, t.encoding = sections.Reference, txs[at].Bytes
+		if sections.IsKeyed() {
+			t.Key, t.Deadline, t.TookEffect = []byte(sections.Once.Key), sections.NotAfter, p.timeOfEffect(t, outcome, sub.part)
+		}
 		if memo := txs[at].Memo(); len(memo) > 0 {
 			t.Memo = readableMemo(memo)
 		}
 	}
 	return t, err
+}
+
+// timeOfEffect returns the time that an applied transaction saw, or zero if this node no longer has that.
+func (p *page) timeOfEffect(t transaction, outcome format.Outcome, part format.Part) int64 {
+	height := t.Ordered
+	if part == format.NodePart {
+		height = t.Height
+	}
+	if c, err := p.History.Certificate(height); err == nil && outcome.Status == format.Applied {
+		return c.Manifest.Time
+	}
+	return 0
 }
 
 // ordered returns transactions that a height ordered, among which are those that a

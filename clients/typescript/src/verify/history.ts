@@ -40,7 +40,8 @@ function fed({ call, feeds = [] }: Leg, outputs: Output[]): Uint8Array {
   return concat(call.subarray(0, feeds[0]?.offset), ...rest);
 }
 
-export function belongs(subject: Subject, { transaction: t, receipt: { outcome, outputs, part, marks } }: Entry): boolean {
+export function belongs(subject: Subject, entry: Entry): boolean {
+  const { transaction: t, receipt: { outcome, part, marks } } = entry;
   if (outcome.status === "refused" || outcome.status === "expired") return false;
   if ("application" in subject) return t.legs.some((leg) => leg.application === subject.application);
   const isSubject = (value: unknown) => value instanceof Address && value.equals(subject.account);
@@ -49,11 +50,17 @@ export function belongs(subject: Subject, { transaction: t, receipt: { outcome, 
     const isSame = subject.key ? t.once && equal(t.once.key, memoBytes(subject.key)) : t.reference === subject.reference;
     return !unused && Boolean(isSame) && isSubject(t.parties[0]?.account ?? t.sender);
   }
-  if (isSubject(t.sender) || t.parties.some((party) => isSubject(party.account))) return true;
-  return outcome.status === "applied" && [
+  return accountsOf(entry).some(isSubject);
+}
+
+/** Those whose history has an entry. It may repeat them. */
+export function accountsOf({ transaction: t, receipt: { outcome, outputs } }: Entry): Address[] {
+  if (outcome.status === "refused" || outcome.status === "expired") return [];
+  const named = outcome.status !== "applied" ? [] : [
     ...[...t.legs.map((leg) => fed(leg, outputs)), ...outputs.flatMap((output) => output.events)].flatMap((call) => leadingValues(call, "call")),
     ...outputs.flatMap((output) => output.values).flatMap((value) => leadingValues(value, "values")),
-  ].some(isSubject);
+  ];
+  return [t.sender, ...t.parties.map((party) => party.account), ...named.filter((value) => value instanceof Address)];
 }
 
 /** Verifies that a transaction was signed and sealed for a network by the keys that it names. */

@@ -13,7 +13,7 @@ import (
 )
 
 // layoutOfAccounts is the [layout] of such an index, which an earlier release must not take for a whole one.
-const layoutOfAccounts = 2
+const layoutOfAccounts = 3
 
 // idleEvery is how often such an index notes a height at which its accounts did nothing.
 const idleEvery = time.Second

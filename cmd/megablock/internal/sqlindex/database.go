@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -22,6 +23,7 @@ type dialect interface {
 	// tableNames is a query for the tables that there are.
 	tableNames() string
 	create(t table) string
+	typeOf(k kind) string
 	// check fails if the database cannot keep any text as it is.
 	check(ctx context.Context, db *sql.DB) error
 	// checkNames fails if the name of one of the index's tables leads to another.
@@ -44,6 +46,8 @@ type Database struct {
 	db      *sql.DB
 	dialect dialect
 	genesis format.Hash
+	// isOld says that [Database.Progress] has last found layout 1, which only an indexer migrates.
+	isOld atomic.Bool
 }
 
 // Progress says which heights an index has. Last is First-1 while it has none.
@@ -96,6 +100,7 @@ func (d *Database) Progress(ctx context.Context) (p Progress, err error) {
 	case found != layout && found != layoutOfAccounts:
 		return p, fatal{fmt.Errorf("the index has layout %d, which a later release wrote: upgrade this program", found)}
 	}
+	d.isOld.Store(found < layout)
 	return p, d.dialect.checkNames(ctx, d.db)
 }
 

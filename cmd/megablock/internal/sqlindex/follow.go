@@ -89,6 +89,9 @@ func (d *Database) Follow(ctx context.Context, chain Chain, until format.Height,
 
 func (x *indexer) follow(ctx context.Context) error {
 	progress, err := x.Progress(ctx)
+	if err == nil && x.isOld.Load() {
+		err = x.migrate(ctx)
+	}
 	if err != nil {
 		return err
 	}

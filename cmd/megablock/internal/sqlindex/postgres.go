@@ -82,8 +82,10 @@ func (postgres) limit(ctx context.Context, tx *sql.Tx, patience time.Duration) e
 	return err
 }
 
+func (postgres) typeOf(k kind) string { return k.postgres }
+
 func (postgres) create(t table) string {
-	return t.create(func(k kind) string { return k.postgres }, "")
+	return t.create(postgres{}.typeOf, "")
 }
 
 func (postgres) insert(ctx context.Context, conn *sql.Conn, _ *sql.Tx, t table, rows [][]any) error {

@@ -61,7 +61,7 @@ func TestPostgreSQLAsPeopleSetItUp(t *testing.T) {
 			}
 			return new(net.Dialer).DialContext(ctx, network, address)
 		}
-		late := Database{stdlib.OpenDB(*config), postgres{}, d.genesis}
+		late := Database{db: stdlib.OpenDB(*config), dialect: postgres{}, genesis: d.genesis}
 		defer late.Close()
 		if _, err := late.AwaitProgress(t.Context()); err != nil {
 			t.Error(err)

@@ -68,7 +68,7 @@ func rowsOf(block *client.Megablock, schemaOf schemas) (*batch, error) {
 }
 
 func (b *batch) addTransaction(at place, s *client.Settled, purses []format.Purse, schemaOf schemas) error {
-	var failedLeg, code, reason, sender, holder, reference, memo, memoBytes any
+	var failedLeg, code, reason, sender, holder, reference, memo, memoBytes, key, keyBytes, deadline, tookEffect any
 	if o := s.Outcome; o.Status != format.Applied {
 		failedLeg, code, reason = int64(o.Leg), o.Code, strings.ReplaceAll(strings.ToValidUTF8(o.Reason, "\uFFFD"), "\x00", "\uFFFD")
 		purses = nil // all that was undone
@@ -78,10 +78,12 @@ func (b *batch) addTransaction(at place, s *client.Settled, purses []format.Purs
 		if account, number := tx.Reference(); number != 0 {
 			holder, reference = account.String(), signed(number, false)
 		}
-		if m := tx.Memo(); len(m) > 0 && isText(m) {
-			memo = string(m)
-		} else if len(m) > 0 {
-			memoBytes = m
+		if payment, _ := tx.Payment(); tx.IsKeyed() {
+			key, keyBytes = textOrBytes([]byte(payment.Key))
+			holder, deadline = payment.Account.String(), time.UnixMilli(tx.Sections().NotAfter).UTC()
+		}
+		if memo, memoBytes = textOrBytes(tx.Memo()); s.Outcome.Status == format.Applied {
+			tookEffect = time.UnixMilli(s.Time).UTC()
 		}
 		for leg := range tx.Legs {
 			described, err := schemaOf(tx.Legs[leg].App)
@@ -93,7 +95,7 @@ func (b *batch) addTransaction(at place, s *client.Settled, purses []format.Purs
 			}
 		}
 	}
-	b.add(transactions, at.height, at.position, s.ID.String(), s.Outcome.Status.String(), failedLeg, code, reason, sender, holder, reference, memo, memoBytes)
+	b.add(transactions, at.height, at.position, s.ID.String(), s.Outcome.Status.String(), failedLeg, code, reason, sender, holder, reference, memo, memoBytes, key, keyBytes, deadline, tookEffect)
 	return nil
 }
 
@@ -191,6 +193,17 @@ func objectOf(values format.Values, fields schema.Fields) string {
 		}
 	}
 	return string(append(b, '}'))
+}
+
+// textOrBytes returns the two columns of what a sender has written, of which one at most is not NULL.
+func textOrBytes(b []byte) (text, bytes any) {
+	switch {
+	case len(b) == 0:
+		return nil, nil
+	case isText(b):
+		return string(b), nil
+	}
+	return nil, b
 }
 
 // isText reports whether both databases can keep some bytes as text.

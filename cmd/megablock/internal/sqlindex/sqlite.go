@@ -56,8 +56,10 @@ func (sqlite) checkNames(context.Context, querier) error { return nil }
 
 func (sqlite) passes(error) bool { return false }
 
+func (sqlite) typeOf(k kind) string { return k.sqlite }
+
 func (sqlite) create(t table) string {
-	return t.create(func(k kind) string { return k.sqlite }, "WITHOUT ROWID")
+	return t.create(sqlite{}.typeOf, "WITHOUT ROWID")
 }
 
 func (sqlite) insert(ctx context.Context, _ *sql.Conn, tx *sql.Tx, t table, rows [][]any) error {

@@ -38,6 +38,10 @@ type Movement struct {
 	// Reference is that of the account that the leg acted for: the counterparty of a credit that has one, or else the statement's own.
 	Reference string
 	Memo      string
+	// Key is likewise that account's idempotency key, if it is text.
+	Key string
+	// TookEffect is the time that the transaction saw, which is before Time if it waited for its application.
+	TookEffect time.Time
 }
 
 // A Balance is that of one asset, before and after a period.
@@ -296,9 +300,14 @@ func (d *Database) Lines(ctx context.Context, s *Statement) iter.Seq2[Line, erro
 }
 
 func (d *Database) movements(ctx context.Context, account format.Address, last format.Height) iter.Seq2[Movement, error] {
-	const query = `
+	key, tookEffect := "t.idempotency_key", "t.took_effect"
+	if d.isOld.Load() {
+		key, tookEffect = "NULL", "NULL"
+	}
+	query := `
 		SELECT b.time, m.height, t.id, m.leg, l.method, m.asset, CAST(m.amount AS text),
-			coalesce(m.counterparty, ''), CASE WHEN t.reference_account = l.actor THEN CAST(t.reference AS text) ELSE '' END, coalesce(t.memo, '')
+			coalesce(m.counterparty, ''), CASE WHEN t.reference_account = l.actor THEN coalesce(CAST(t.reference AS text), '') ELSE '' END, coalesce(t.memo, ''),
+			CASE WHEN t.reference_account = l.actor THEN coalesce(` + key + `, '') ELSE '' END, coalesce(` + tookEffect + `, b.time)
 		FROM movements m
 		JOIN megablocks b ON b.height = m.height
 		JOIN transactions t ON t.height = m.height AND t.position = m.position
@@ -325,7 +334,7 @@ func (d *Database) movements(ctx context.Context, account format.Address, last f
 
 func scanMovement(rows *sql.Rows) (m Movement, err error) {
 	var digits string
-	if err := rows.Scan(timeScanner{&m.Time}, &m.Height, &m.Transaction, &m.Leg, &m.Method, &m.Asset, &digits, &m.Counterparty, &m.Reference, &m.Memo); err != nil {
+	if err := rows.Scan(timeScanner{&m.Time}, &m.Height, &m.Transaction, &m.Leg, &m.Method, &m.Asset, &digits, &m.Counterparty, &m.Reference, &m.Memo, &m.Key, timeScanner{&m.TookEffect}); err != nil {
 		return m, err
 	}
 	m.Amount = new(big.Int)

@@ -3,6 +3,7 @@ package sqlindex
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -150,4 +151,45 @@ func TestAStatementFailsIfItsLinesAreNotThoseThatItReconciled(t *testing.T) {
 		}
 	}
 	t.Error("it lacks a movement, and says nothing")
+}
+
+// keyedDeposit returns a payment of two joined legs from the issuer to the payee, which has waited for the ledger since the epoch's first hour.
+func keyedDeposit(key string) client.Settled {
+	d := format.Draft{Expiry: 9, Legs: []format.Leg{
+		client.Leg("ledger", "withdraw", format.Text("USD"), format.Uint(7)),
+		client.Leg("ledger", "deposit", payee.Value(), format.Text("USD"), format.Text("all")),
+	}}
+	d.Once.Key, d.NotAfter = key, 2*time.Hour.Milliseconds()
+	tx := must.Get(d.Sign(issuerKey))
+	return client.Settled{Result: format.Result{ID: tx.ID}, Tx: tx, Time: time.Hour.Milliseconds()}
+}
+
+func linesOf(t *testing.T, d *Database) (lines string) {
+	for m, err := range d.movements(t.Context(), payee, 9) {
+		lines += fmt.Sprintf("%v %q %s; ", must.Get(m, err).Amount, m.Key, m.TookEffect.Sub(day(0)))
+	}
+	return lines
+}
+
+func TestAnIndexOfLayout1IsReadAndThenGainsKeysAndTimesOfEffect(t *testing.T) {
+	inBoth(t, func(t *testing.T, place string) {
+		d := create(t, place)
+		must.Do(d.write(t.Context(), batchOf(1, settled("", issue(5)))))
+		must.Get(d.db.ExecContext(t.Context(), "DROP INDEX transactions_by_key"))
+		for _, column := range []string{"idempotency_key", "idempotency_key_bytes", "deadline", "took_effect"} {
+			must.Get(d.db.ExecContext(t.Context(), "ALTER TABLE transactions DROP COLUMN "+column))
+		}
+		must.Get(d.db.ExecContext(t.Context(), "UPDATE progress SET layout = 1"))
+		must.Get(d.Progress(t.Context()))
+		if got := linesOf(t, d); got != `5 "" 24h0m0s; ` {
+			t.Errorf("layout 1 gives %s", got)
+		}
+
+		must.Do(d.Follow(t.Context(), balanceChain{}, 1, slog.New(slog.DiscardHandler)))
+		must.Get(d.Progress(t.Context()))
+		must.Do(d.write(t.Context(), batchOf(2, keyedDeposit("invoice-7"), keyedDeposit("\xff"))))
+		if got := linesOf(t, d); got != `5 "" 24h0m0s; 7 "invoice-7" 1h0m0s; 7 "" 1h0m0s; ` {
+			t.Errorf("layout 2 gives %s", got)
+		}
+	})
 }

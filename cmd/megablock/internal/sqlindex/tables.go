@@ -11,7 +11,7 @@ import (
 )
 
 // layout is stored with the progress. A release that changes the tables raises it, and migrates.
-const layout = 1
+const layout = 2
 
 // A kind is a column's type in each database.
 type kind struct{ sqlite, postgres string }
@@ -52,6 +52,7 @@ var tables = [tableCount]table{
 	transactions: {"transactions", 2, []column{
 		{"height", integer}, {"position", integer}, {"id", hex}, {"status", text}, {"failed_leg", integer}, {"code", text}, {"reason", text},
 		{"sender", hex}, {"reference_account", hex}, {"reference", amount}, {"memo", text}, {"memo_bytes", raw},
+		{"idempotency_key", text}, {"idempotency_key_bytes", raw}, {"deadline", instant}, {"took_effect", instant},
 	}},
 	legs: {"legs", 3, []column{
 		{"height", integer}, {"position", integer}, {"leg", integer}, {"application", text}, {"actor", hex},
@@ -72,6 +73,7 @@ var progressTable = table{"progress", 1, []column{{"genesis", hex}, {"layout", i
 var indexes = []string{
 	"transactions_by_id ON transactions (id)",
 	"transactions_by_reference ON transactions (reference_account, reference) WHERE reference IS NOT NULL",
+	keyIndex,
 	"movements_by_account ON movements (account, height)",
 }
 

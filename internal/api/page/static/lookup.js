@@ -110,6 +110,9 @@ const withoutReceipt = {
     'No height ordered it before its expiry, as far as this node knows.'),
 };
 
+// A key may be any bytes, so all but printable ASCII is escaped.
+const keyText = base64 => atob(base64).replace(/[^ -[\]-~]/g, byte => `\\x${byte.charCodeAt(0).toString(16).padStart(2, '0')}`);
+
 async function transaction(id) {
   const t = await get(`transactions/${encodeURIComponent(id)}`);
   if (t.id !== id.trim().toLowerCase()) throw new Error('The node has answered with another transaction.');
@@ -124,6 +127,9 @@ async function transaction(id) {
       'ID': html('code', t.id),
       'Sender': t.sender && accountLink(t.sender),
       'Reference': t.reference,
+      'Idempotency key': t.key && html('code', html('bdi', keyText(t.key))),
+      'Deadline': t.deadline && new Date(t.deadline).toISOString(),
+      'Took effect': t.tookEffect && new Date(t.tookEffect).toISOString(),
       'Memo': t.memo && html('code', html('bdi', t.memo)),
       'Settled': ['at height ', heightLink(t.height), t.ordered < t.height && [', having waited since ', heightLink(t.ordered)]],
       'Charge': t.sender && html('span.charge', 'not known'),

@@ -88,6 +88,11 @@ export const verifyTransaction = (t, network, showCharge, showProven) => verdict
   const body = await provenBody(sdk, client, t, receipt);
   const {sender, reference, legs, memo} = body;
   expectSame({'sender': [t.sender, sender.hex], 'reference': [t.reference, reference], 'number of legs': [t.legs?.length, legs.length]});
+  expectSame({
+    'idempotency key': [t.key, body.once && btoa(String.fromCharCode(...body.once.key))],
+    'deadline': [t.deadline, body.once && Number(body.times.notAfter)],
+    'time of effect': [t.tookEffect, t.tookEffect && status === 'applied' ? (await client.timeOf(receipt)).getTime() : undefined],
+  });
   // The node shows a call with its fed values, and only the receipt of a transaction that applied has those.
   const kit = legs.every(({application, feeds}) => !network.singlesOnly?.includes(application) && (status === 'applied' || feeds.length === 0));
   const fed = (word, from, value) => (from ? sdk.showValue(sdk.decodeValues(receipt.outputs[from].values[value])[0]) : word);
