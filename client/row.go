@@ -33,8 +33,8 @@ func (c *Client) Lock(ctx context.Context, account format.Address, o ReadOptions
 // findRow has one node prove a row if the client has seen a height with format 4. Otherwise nodes must agree on its gist.
 func findRow[G comparable](ctx context.Context, c *Client, account format.Address, o ReadOptions, gistOf func(format.Row) G) (rowAnswer, Agreement, error) {
 	o.Height = 0
-	if c.genesis.Format >= genesis.Format4 {
-		if err := c.orient(ctx, o); err != nil {
+	if c.genesis.Format >= genesis.Format4 && !c.verifier.book.At(c.Height()).Adopted() {
+		if _, err := c.Terms(ctx, o); err != nil {
 			return rowAnswer{}, 0, err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/must"
 	ts "tidewater.example/megablock/internal/base/typescripttest"
@@ -72,6 +73,16 @@ func TestStartSendsAReferenceInItsTurn(t *testing.T) {
 			t.Error(outcome)
 		}
 	}
+}
+
+func TestANewClientFindsOutThatFormat4HasRoomForMoreReferences(t *testing.T) {
+	t.Parallel()
+	n := withKeys(t)
+	c := n.client()
+	for i := range uint64(genesis.LeastRanges) {
+		c.Start(t.Context(), client.Submission{Sign: func() (*format.Tx, error) { return c.Sign(referenced(1 + i)) }, Done: func(*client.Receipt, error) {}})
+	}
+	apitest.Await(t, "all are admitted before any has settled", func() bool { return n.Offered() >= genesis.LeastRanges })
 }
 
 func TestAReferenceThatWasGivenUpKeepsItsTurnOnlyUntilItExpires(t *testing.T) {

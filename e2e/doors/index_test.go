@@ -168,7 +168,7 @@ func checkStatements(n *Network, flags []string) {
 		}
 		WantText(t, Run(t, statement...), closing, formulaMemo, "signed by")
 		records := must.Get(csv.NewReader(strings.NewReader(Run(t, append(statement, "--csv")...))).ReadAll())
-		if len(records) != len(got.Movements)+1 || records[1][len(records[1])-1] != "'"+formulaMemo {
+		if len(records) != len(got.Movements)+1 || records[1][slices.Index(records[0], "memo")] != "'"+formulaMemo {
 			t.Errorf("%d movements, and as CSV %d records, of which the second is %q", len(got.Movements), len(records), records[1])
 		}
 	}

@@ -76,7 +76,8 @@ func (t *sitting) updateRows(part []byte) rowUpdate {
 	}
 	slices.SortFunc(changed, bySlot)
 	page := pageOf(changed)
-	u.table.tree, u.table.count, u.table.granted = t.table.tree.With(page), t.table.count+t.opened, t.table.granted+t.granted
+	u.table = t.table.with(page)
+	u.table.count, u.table.granted = t.table.count+t.opened, t.table.granted+t.granted
 	if t.charter(t.height).Format < genesis.Format4 {
 		u.table = u.table.withSlots(changed)
 		u.recorded = encodeRows(u.table.recorded(changed, t.height, t.genesis.Window))
@@ -119,14 +120,15 @@ func (t table) withLogged(earlier format.Height, part []byte, archive keyset.Arc
 			}
 		}
 		if gathered >= restoredRows {
-			t.tree, newest, gathered = t.tree.With(newest), newest[:0], 0
+			t, newest, gathered = t.with(newest), newest[:0], 0
 		}
 		return nil
 	})
-	if t.tree = t.tree.With(newest); err == nil && t.tree.Root() != log.root {
+	if t = t.with(newest); err == nil && t.tree.Root() != log.root {
 		err = errors.New("the log of the rows does not give their root")
 	}
-	return table{tree: t.tree, count: log.count, granted: log.granted}, err
+	t.count, t.granted, t.accounts = log.count, log.granted, nil
+	return t, err
 }
 
 // logsOf returns the logs that a head names: those of the idempotency keys, by rising end, and then that of the rows.

@@ -5,7 +5,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
-	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/rules/order/rowtree"
 )
 
@@ -14,6 +13,8 @@ type table struct {
 	tree    rowtree.Tree
 	count   int
 	granted int // the ranges that rows may have beyond [format.DefaultRanges]
+	// Most senders have no row, and few have new keys. These say so for one miss of the cache, where the tree takes twenty.
+	opened, relocked *sieve
 	// accounts has each slot's. Only the records of formats before 4 need it, and it is nil once the table has a [rowLog].
 	accounts []*[slotPage]format.Address
 }
@@ -22,19 +23,38 @@ type table struct {
 const slotPage = 128
 
 func (t table) find(account format.Address) (format.Row, bool) {
+	if !t.opened.mayHave(account) {
+		return format.Row{}, false
+	}
 	encoded := t.tree.Find(account)
 	if encoded == nil {
 		return format.Row{}, false
 	}
-	return must.Get(format.ParseRow(encoded)), true
+	row, _ := format.ParseRow(encoded) // It was encoded here, or has been checked against the node's root.
+	return row, true
 }
 
 // lock returns what may act for an account.
 func (t table) lock(account format.Address) format.Address {
-	if row, ok := t.find(account); ok {
-		return row.Lock
+	if t.relocked.mayHave(account) {
+		if row, ok := t.find(account); ok {
+			return row.Lock
+		}
 	}
 	return account
+}
+
+// with returns the table with some rows in its tree, of which no two are one account's. It counts none.
+func (t table) with(rows format.RowPage) table {
+	shared := t
+	for account, row := range rows.All() {
+		_, slotBytes := codec.CutUint(row)
+		if t.opened = t.opened.with(*account, shared.opened); format.Address(row[slotBytes+len(account):]) != *account {
+			t.relocked = t.relocked.with(*account, shared.relocked)
+		}
+	}
+	t.tree = t.tree.With(rows)
+	return t
 }
 
 func pageOf(rows []format.Row) format.RowPage {
@@ -102,8 +122,7 @@ func (t table) withRecorded(recorded [][]byte) (table, error) {
 			seen[row.Slot], newest = true, append(newest, row)
 		}
 	}
-	t.tree = t.tree.With(pageOf(newest))
-	return t.withSlots(newest), nil
+	return t.with(pageOf(newest)).withSlots(newest), nil
 }
 
 func bySlot(a, b format.Row) int { return a.Slot - b.Slot }
