@@ -49,23 +49,32 @@ func findRow[G comparable](ctx context.Context, c *Client, account format.Addres
 		if err != nil {
 			return rowAnswer{}, err
 		}
-		return r.provenRow(account, response.Msg)
+		return c.provenRow(ctx, r, account, response.Msg)
 	})
 	return a, OfAThird, err
 }
 
-func (r reading) provenRow(account format.Address, reply *apiv1.GetAccountResponse) (rowAnswer, error) {
+func (c *Client) provenRow(ctx context.Context, r reading, account format.Address, reply *apiv1.GetAccountResponse) (a rowAnswer, _ error) {
 	certificate, err := r.verify(reply.GetHeight(), reply.GetCertificate())
 	if err != nil {
-		return rowAnswer{}, err
+		return a, err
 	}
-	m := certificate.Manifest
-	row, err := format.VerifyRow(reply.GetProof(), account, m.Node.Root)
+	m, book := certificate.Manifest, c.verifier.book
+	proof, err := format.ParseRowProof(reply.GetProof())
+	if err == nil {
+		a.row, err = proof.Verify(account, m.Node.Root)
+	}
 	if err != nil {
-		return rowAnswer{}, unverifiable("the row of %s: %w", account.Checksummed(), err)
+		return a, unverifiable("the row of %s: %w", account.Checksummed(), err)
 	}
-	if row != nil {
-		*row = row.Refilled(m.Height, r.verifier.book.Genesis().Window)
+	if a.height, a.time = m.Height, m.Time; a.row == nil {
+		return a, nil
 	}
-	return rowAnswer{row: row, height: m.Height, time: m.Time}, nil
+	if book.Find(proof.Head.Charter) == nil { // How quickly a quota refills depends on the charter.
+		if _, err := c.Terms(ctx, ReadOptions{MinHeight: m.Height}); err != nil {
+			return a, err
+		}
+	}
+	*a.row = a.row.Refilled(m.Height, c.genesis.Refills(book.At(m.Height), a.row.AsOf, m.Height), c.genesis.Window)
+	return a, nil
 }

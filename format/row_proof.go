@@ -1,9 +1,11 @@
 package format
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"iter"
+	"slices"
 
 	"tidewater.example/megablock/internal/base/codec"
 )
@@ -57,12 +59,35 @@ func (p RowPage) Find(account Address) []byte {
 	return nil
 }
 
+// A RowMark stands for a row in its page's hash: its [RowPlace], and the hash of its encoding. So a proof shows nothing of the row's neighbours.
+type RowMark [8 + len(Hash{})]byte
+
+func markOf(place uint64, row []byte) (m RowMark) {
+	binary.BigEndian.PutUint64(m[:], place)
+	*(*Hash)(m[8:]) = Sum(row)
+	return m
+}
+
+// Marks appends those of the page's rows to a buffer.
+func (p RowPage) Marks(marks []RowMark) []RowMark {
+	for account, row := range p.All() {
+		marks = append(marks, markOf(RowPlace(*account), row))
+	}
+	return marks
+}
+
 // Hash returns the page's node in the tree, which is zero if it has no rows.
-func (p RowPage) Hash() Hash {
-	if len(p) == 0 {
+func (p RowPage) Hash() Hash { return hashMarks(p.Marks(make([]RowMark, 0, PageRows))) }
+
+func hashMarks(marks []RowMark) Hash {
+	if len(marks) == 0 {
 		return Hash{}
 	}
-	return Sum(append(append(make([]byte, 0, 1024), tagRowPage), p...))
+	b := append(make([]byte, 0, 1+PageRows*len(RowMark{})), tagRowPage)
+	for i := range marks {
+		b = append(b, marks[i][:]...)
+	}
+	return Sum(b)
 }
 
 // RowBranch returns the node of the tree above two others.
@@ -72,35 +97,49 @@ func RowBranch(left, right Hash) Hash { return inner(left, right) }
 type RowProof struct {
 	Head     HeadProof // of [RowsPart]
 	Siblings []Hash    // from the root down
-	Page     RowPage
+	Marks    []RowMark // of the page that they lead to
+	// Rows has those of the page that share the account's place: its own if it has one, and almost never another.
+	Rows RowPage
 }
 
 // Encode returns the proof's encoding.
 func (p RowProof) Encode() []byte {
 	b := codec.AppendList(codec.AppendBytes(nil, p.Head.Encode()), p.Siblings, func(h Hash, b []byte) []byte { return append(b, h[:]...) })
-	return append(b, p.Page...)
+	return append(codec.AppendList(b, p.Marks, func(m RowMark, b []byte) []byte { return append(b, m[:]...) }), p.Rows...)
 }
 
-// VerifyRow checks an encoded [RowProof] against a manifest's node root. It returns the account's row as its last change left it, or nil if there is none.
-func VerifyRow(proof []byte, account Address, nodeRoot Hash) (*Row, error) {
-	r := codec.NewReader(proof)
-	head, err := ParseHeadProof(r.Bytes(r.Len(), "head"))
-	siblings, page := codec.List(r, MaxRowDepth, len(Hash{}), "siblings", readHash), RowPage(r.Take(r.Len()))
-	if err := errors.Join(err, r.Close()); err != nil {
-		return nil, err
-	}
-	node, place := page.Hash(), RowPlace(account)
-	for depth := len(siblings) - 1; depth >= 0; depth-- {
+// ParseRowProof decodes a proof. Nothing in it is true until [RowProof.Verify] has accepted it.
+func ParseRowProof(b []byte) (RowProof, error) {
+	return codec.Parse(b, func(r *codec.Reader) (p RowProof) {
+		var err error
+		if p.Head, err = ParseHeadProof(r.Bytes(r.Len(), "head")); err != nil {
+			r.Fail("%v", err)
+		}
+		p.Siblings = codec.List(r, MaxRowDepth, len(Hash{}), "siblings", readHash)
+		p.Marks = codec.List(r, r.Len(), len(RowMark{}), "marks", func(r *codec.Reader) (m RowMark) {
+			r.Fill(m[:])
+			return m
+		})
+		p.Rows = r.Take(r.Len())
+		return p
+	})
+}
+
+// Verify checks the proof against a manifest's node root. It returns the account's row as its last change left it, or nil if there is none.
+func (p RowProof) Verify(account Address, nodeRoot Hash) (*Row, error) {
+	node, place := hashMarks(p.Marks), RowPlace(account)
+	for depth := len(p.Siblings) - 1; depth >= 0; depth-- {
 		if place<<depth>>63 == 0 {
-			node = inner(node, siblings[depth])
+			node = inner(node, p.Siblings[depth])
 		} else {
-			node = inner(siblings[depth], node)
+			node = inner(p.Siblings[depth], node)
 		}
 	}
-	if !head.Proves(RowsPart, nodeRoot) || len(head.Value) < len(node) || Hash(head.Value) != node {
+	atPlace := slices.DeleteFunc(slices.Clone(p.Marks), func(m RowMark) bool { return binary.BigEndian.Uint64(m[:]) != place })
+	if !p.Head.Proves(RowsPart, nodeRoot) || !bytes.HasPrefix(p.Head.Value, node[:]) || !slices.Equal(atPlace, p.Rows.Marks(nil)) {
 		return nil, errors.New("the proof of a row does not lead to the node's root")
 	}
-	encoded := page.Find(account)
+	encoded := p.Rows.Find(account)
 	if encoded == nil {
 		return nil, nil
 	}

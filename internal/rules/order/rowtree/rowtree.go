@@ -63,7 +63,12 @@ func (t Tree) Prove(account format.Address) (p format.RowProof) {
 	for place := format.RowPlace(account); n.isBranch(); place <<= 1 {
 		p.Siblings, n = append(p.Siblings, n.children[1-place>>63].sum()), n.children[place>>63]
 	}
-	p.Page = n.rows()
+	for whose, row := range n.rows().All() {
+		if format.RowPlace(*whose) == format.RowPlace(account) {
+			p.Rows = codec.AppendBytes(p.Rows, row)
+		}
+	}
+	p.Marks = n.rows().Marks(nil)
 	return p
 }
 

@@ -33,7 +33,12 @@ func rootOf(rows []format.Row, depth int) format.Hash {
 	}
 	if len(rows) <= 8 {
 		slices.SortFunc(rows, func(a, b format.Row) int { return bytes.Compare(a.Account[:], b.Account[:]) })
-		return format.Sum(append([]byte("Q"), pageOf(rows...)...))
+		page := []byte("Q")
+		for _, row := range rows {
+			place, sum := format.Sum(row.Account[:]), format.Sum(row.Append(nil))
+			page = slices.Concat(page, place[:8], sum[:])
+		}
+		return format.Sum(page)
 	}
 	var halves [2][]format.Row
 	for _, row := range rows {
@@ -50,6 +55,14 @@ func prove(tree rowtree.Tree, account format.Address) (format.RowProof, format.H
 	head, proof := format.Head{Parts: format.HeadParts{{Name: format.RowsPart, Value: root[:]}}, Body: []byte{1}}, tree.Prove(account)
 	proof.Head, _ = head.Prove(format.RowsPart, charter)
 	return proof, format.NodeRoot(head.Hash(), charter)
+}
+
+func verify(encoded []byte, account format.Address, nodeRoot format.Hash) (*format.Row, error) {
+	proof, err := format.ParseRowProof(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return proof.Verify(account, nodeRoot)
 }
 
 func TestTheRowsAloneGiveTheRootAndEveryProof(t *testing.T) {
@@ -69,7 +82,7 @@ func TestTheRowsAloneGiveTheRootAndEveryProof(t *testing.T) {
 			slot := rapid.IntRange(0, 1200).Draw(t, "slot")
 			want, has := model[slot]
 			proof, nodeRoot := prove(tree, rowOf(slot, 0).Account)
-			got, err := format.VerifyRow(proof.Encode(), rowOf(slot, 0).Account, nodeRoot)
+			got, err := verify(proof.Encode(), rowOf(slot, 0).Account, nodeRoot)
 			if err != nil || (got != nil) != has || has && (got.Credit != want.Credit || !bytes.Equal(tree.Find(want.Account), want.Append(nil))) {
 				t.Fatalf("row %d is proven as %v, and is %v: %v", slot, got, want, err)
 			}
@@ -89,9 +102,10 @@ func TestNoOtherProofHidesOrChangesARow(t *testing.T) {
 	tree, account := treeOf(200), rowOf(0, 0).Account
 	proof, nodeRoot := prove(tree, account)
 	forgeries := [][]byte{format.RowProof{Head: proof.Head, Siblings: proof.Siblings}.Encode()}
-	for slot := range 200 {
-		if other, _ := prove(tree, rowOf(slot, 0).Account); other.Page.Find(account) == nil {
-			forgeries = append(forgeries, other.Encode())
+	for slot := 1; slot < 200; slot++ {
+		other, _ := prove(tree, rowOf(slot, 0).Account)
+		if forgeries = append(forgeries, other.Encode()); bytes.Contains(other.Encode(), account[:]) {
+			t.Errorf("the proof of row %d shows its neighbour", slot)
 		}
 	}
 	for i := range proof.Encode() {
@@ -100,7 +114,7 @@ func TestNoOtherProofHidesOrChangesARow(t *testing.T) {
 		forgeries = append(forgeries, changed, changed[:i])
 	}
 	for i, forged := range forgeries {
-		if row, err := format.VerifyRow(forged, account, nodeRoot); err == nil {
+		if row, err := verify(forged, account, nodeRoot); err == nil {
 			t.Errorf("forgery %d shows %v", i, row)
 		}
 	}
