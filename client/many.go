@@ -35,7 +35,7 @@ func (c *Client) SignAll(ts []Transaction) (signed []*format.Tx, _ error) {
 				continue
 			}
 		}
-		group, err := format.SignAllWith(sender, drafts, func(message []byte) ([]byte, error) { return t.sign(sender, message) })
+		group, err := format.SignAllWith(sender, drafts, func(message []byte) ([]byte, error) { return t.sign(message) })
 		if err != nil {
 			return nil, fmt.Errorf("counting from transaction %d, %w", len(signed), err)
 		}

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"crypto"
-	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,7 +27,7 @@ type Proposal struct {
 // It also needs [Transaction.PayOnce], or else a reference and NotAfter.
 func Propose(genesis format.Hash, t Transaction) (*Proposal, error) {
 	d := format.Draft{Genesis: genesis, Legs: t.Legs, Memo: t.Memo, Sections: withStart(t.Sections, surelyPassed())}
-	if d.Parties == nil || d.Reference == 0 && !d.IsKeyed() || !d.HasTimes() {
+	if d.Keys = nil; d.Parties == nil || d.Reference == 0 && !d.IsKeyed() || !d.HasTimes() {
 		return nil, errors.New("a proposal needs parties, an idempotency key or a reference, and a time after which it lapses")
 	}
 	if d.IsKeyed() && time.Until(time.UnixMilli(d.NotAfter)) > MaxProposalLife {
@@ -59,7 +58,7 @@ func (p *Proposal) Lacking(party int) int { return lacking(p.draft, party) }
 
 // Sign adds a signer's seal for each party that has its key and lacks seals. It fails if no party has that key.
 func (p *Proposal) Sign(signer crypto.Signer) error {
-	known, err := cosign(&p.draft, format.Address{}, signer)
+	known, err := cosign(&p.draft, format.Address{}, signer, signWith)
 	if err == nil && !known {
 		err = errors.New("no party of the proposal has that key")
 	}
@@ -89,16 +88,17 @@ type proposalFile struct {
 }
 
 type sealFile struct {
-	Party     int            `json:"party"`
-	Key       format.Address `json:"key"`
-	Signature []byte         `json:"signature"`
+	Party     int               `json:"party"`
+	Key       format.Address    `json:"key"`
+	Signature []byte            `json:"signature"`
+	Public    *format.PublicKey `json:"public_key,omitempty"`
 }
 
 // Encode returns the proposal's file, which is JSON.
 func (p *Proposal) Encode() []byte {
 	file := proposalFile{p.draft.Unsigned(format.Address{}), []sealFile{}}
 	for _, seal := range p.draft.Seals {
-		file.Seals = append(file.Seals, sealFile{seal.Party, seal.Key, seal.Signature[:]})
+		file.Seals = append(file.Seals, sealFile{seal.Party, seal.Key, seal.WholeSignature(), seal.Public})
 	}
 	text, _ := json.MarshalIndent(file, "", "  ") // None of its types can fail.
 	return append(text, '\n')
@@ -131,10 +131,11 @@ func ParseProposal(text []byte) (*Proposal, error) {
 		if hasSeal(p.draft, seal.Party, seal.Key) {
 			return nil, fmt.Errorf("seal %d repeats an earlier one", i)
 		}
-		if !(format.Claim{Key: seal.Key, Message: d.Unsealed(seal.Party, format.Address{}), Signature: seal.Signature}).Verify() {
+		claim := format.Claim{Key: seal.Key, Message: d.Unsealed(seal.Party, format.Address{}), Signature: seal.Signature, Public: seal.Public}
+		if !claim.Verify() {
 			return nil, fmt.Errorf("seal %d is not the signature of %s on this proposal, so one of them was altered", i, seal.Key.Checksummed())
 		}
-		p.add(format.Seal{Party: seal.Party, Key: seal.Key, Signature: [ed25519.SignatureSize]byte(seal.Signature)})
+		p.add(format.SealOf(seal.Party, claim))
 	}
 	return p, nil
 }

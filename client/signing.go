@@ -3,7 +3,6 @@ package client
 import (
 	"crypto"
 	"crypto/ed25519"
-	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -16,7 +15,7 @@ import (
 // a bundle.
 type Transaction struct {
 	// Key signs as the sender. For a key that is kept elsewhere, such as in a hardware
-	// module, set Signer in its place. That must make Ed25519 signatures.
+	// module, set Signer in its place. That may be of another curve too: see [AddressOf].
 	Key    ed25519.PrivateKey
 	Signer crypto.Signer
 	Legs   []format.Leg
@@ -51,45 +50,31 @@ func (t *Transaction) Act(party format.Party, legs ...format.Leg) {
 	t.Legs, t.Actors = append(t.Legs, legs...), append(t.Actors, slices.Repeat([]uint8{uint8(actor)}, len(legs))...)
 }
 
-// AddressOf returns the address of a signer's key.
-func AddressOf(signer crypto.Signer) (format.Address, error) {
-	if key, isKey := signer.(ed25519.PrivateKey); signer == nil || isKey && len(key) != ed25519.PrivateKeySize {
-		return format.Address{}, errors.New("the transaction has no valid key")
+// identity returns a claim that has only the sender's key.
+func (t Transaction) identity() (format.Claim, error) {
+	switch {
+	case t.Signer != nil && t.Key != nil:
+		return format.Claim{}, errors.New("the transaction has both a Key and a Signer")
+	case t.Signer != nil:
+		return identify(t.Signer)
 	}
-	public, ok := signer.Public().(ed25519.PublicKey)
-	if !ok || len(public) != ed25519.PublicKeySize {
-		return format.Address{}, fmt.Errorf("a signer needs an ed25519.PublicKey, and this one has a %T", signer.Public())
-	}
-	return format.Address(public), nil
-}
-
-// signWith checks what a signer returns, since validators would only say that some signature is wrong.
-func signWith(signer crypto.Signer, key format.Address, message []byte) ([]byte, error) {
-	signature, err := signer.Sign(cryptorand.Reader, message, crypto.Hash(0))
-	if err != nil {
-		return nil, fmt.Errorf("the signer of %s: %w", key.Checksummed(), err)
-	}
-	if !(format.Claim{Key: key, Message: message, Signature: signature}).Verify() {
-		return nil, fmt.Errorf("the signer of %s did not return its Ed25519 signature of the message", key.Checksummed())
-	}
-	return signature, nil
+	return identify(t.Key)
 }
 
 func (t Transaction) sender() (format.Address, error) {
-	switch {
-	case t.Signer != nil && t.Key != nil:
-		return format.Address{}, errors.New("the transaction has both a Key and a Signer")
-	case t.Signer != nil:
-		return AddressOf(t.Signer)
-	}
-	return AddressOf(t.Key)
+	who, err := t.identity()
+	return who.Key, err
 }
 
-func (t Transaction) sign(sender format.Address, message []byte) ([]byte, error) {
+func (t Transaction) sign(message []byte) ([]byte, error) {
 	if t.Signer == nil {
 		return format.Sign(t.Key, message), nil
 	}
-	return signWith(t.Signer, sender, message)
+	claim, err := identify(t.Signer)
+	if err == nil {
+		claim, err = signWith(t.Signer, claim, message)
+	}
+	return claim.Signature, err
 }
 
 // Sign signs a transaction with a random salt, to expire half a window after
@@ -103,7 +88,7 @@ func (c *Client) Sign(t Transaction) (*format.Tx, error) {
 	if t.Signer == nil {
 		return draft.Sign(t.Key)
 	}
-	signature, err := t.sign(sender, draft.Unsigned(sender))
+	signature, err := t.sign(draft.Unsigned(sender))
 	if err != nil {
 		return nil, err
 	}
@@ -129,10 +114,14 @@ func (c *Client) passedTime() int64 {
 	return surelyPassed()
 }
 
-// sealed returns a draft with exactly the seals that it needs, and its sender.
-func (c *Client) sealed(t Transaction) (d format.Draft, sender format.Address, err error) {
-	if sender, err = t.sender(); err != nil {
-		return d, sender, err
+// A signing makes the signature of a claim: see [signWith].
+type signing func(crypto.Signer, format.Claim, []byte) (format.Claim, error)
+
+// gatherSeals returns a draft with the seals that it needs and that there are signers for, and with all their keys. It also returns the sender.
+func (c *Client) gatherSeals(t Transaction, sign signing) (d format.Draft, _ format.Address, _ error) {
+	sender, err := t.identity()
+	if err != nil {
+		return d, sender.Key, err
 	}
 	d = c.draft(t)
 	for _, seal := range t.Seals {
@@ -141,9 +130,21 @@ func (c *Client) sealed(t Transaction) (d format.Draft, sender format.Address, e
 		}
 	}
 	for _, signer := range t.Cosigners {
-		if _, err := cosign(&d, sender, signer); err != nil {
-			return d, sender, err
+		if _, err := cosign(&d, sender.Key, signer, sign); err != nil {
+			return d, sender.Key, err
 		}
+	}
+	d.Sections = d.WithKey(sender.Public)
+	for _, seal := range d.Seals {
+		d.Sections = d.WithKey(seal.Public)
+	}
+	return d, sender.Key, nil
+}
+
+// sealed returns a draft with exactly the seals that it needs, and its sender.
+func (c *Client) sealed(t Transaction) (d format.Draft, sender format.Address, err error) {
+	if d, sender, err = c.gatherSeals(t, signWith); err != nil {
+		return d, sender, err
 	}
 	for i, party := range d.Parties {
 		if n := lacking(d, i); n > 0 {
@@ -169,32 +170,32 @@ func hasSeal(d format.Draft, party int, key format.Address) bool {
 }
 
 // cosign adds a signer's seal for each party that has its key and lacks seals. It reports whether any party has the key.
-func cosign(d *format.Draft, sender format.Address, signer crypto.Signer) (known bool, _ error) {
-	key, err := AddressOf(signer)
+func cosign(d *format.Draft, sender format.Address, signer crypto.Signer, sign signing) (known bool, _ error) {
+	who, err := identify(signer)
 	if err != nil {
 		return false, err
 	}
 	for i, party := range d.Parties {
-		if !party.Policy.Has(key) {
+		if !party.Policy.Has(who.Key) {
 			continue
 		}
-		if known = true; lacking(*d, i) == 0 || hasSeal(*d, i, key) {
+		if known = true; lacking(*d, i) == 0 || hasSeal(*d, i, who.Key) {
 			continue
 		}
-		signature, err := signWith(signer, key, d.Unsealed(i, sender))
+		claim, err := sign(signer, who, d.Unsealed(i, sender))
 		if err != nil {
 			return known, err
 		}
-		d.Seals = append(d.Seals, format.Seal{Party: i, Key: key, Signature: [ed25519.SignatureSize]byte(signature)})
+		d.Seals = append(d.Seals, format.SealOf(i, claim))
 	}
 	return known, nil
 }
 
 // Unsigned returns the transaction with zeros for its signature and seals, so that it needs no signer and cannot be sent.
 func (c *Client) Unsigned(t Transaction) (*format.Tx, error) {
-	sender, err := t.sender()
+	d, sender, err := c.gatherSeals(t, signBlank)
 	if err != nil {
 		return nil, err
 	}
-	return c.draft(t).Blank(sender)
+	return d.Blank(sender)
 }

@@ -2,6 +2,7 @@ package format
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"fmt"
 	"iter"
 
@@ -19,6 +20,8 @@ type Claim struct {
 	Key       Address
 	Message   []byte
 	Signature []byte
+	// Public is the key that Key names, or nil for one of Ed25519.
+	Public *PublicKey
 
 	id *ID // of the transaction whose signed bytes the message is, or nil
 }
@@ -26,7 +29,12 @@ type Claim struct {
 // Verify reports whether the signature is right under the rules of ZIP-215,
 // which give the same answer for one signature as for a group, and the key is
 // not a point of small order. Anyone can sign for those, and the zero address is one.
+//
+// With Public, it is ECDSA over the message's hash: see [KeyKind.Signature] and [MaxAssertionBytes].
 func (c Claim) Verify() bool {
+	if c.Public != nil {
+		return c.Public.Address() == c.Key && c.Public.verify(c.Message, c.Signature)
+	}
 	rules := *voi.VerifyOptionsZIP_215
 	rules.AllowSmallOrderA = false
 	return voi.VerifyWithOptions(c.Key[:], c.Message, c.Signature, &voi.Options{Verify: &rules})
@@ -38,6 +46,9 @@ func (c Claim) Verify() bool {
 // is there in full, or a collision in the ID's 192 bits would be as good as anyone's key.
 func (c Claim) Fingerprint() Hash {
 	b := append(make([]byte, 0, 192), c.Key[:]...)
+	if c.Public != nil { // Its signature has no fixed length, and the same bytes would be wrong for Ed25519.
+		b = binary.AppendUvarint(append(b, 2), uint64(len(c.Signature)))
+	}
 	if c.id != nil {
 		b = append(append(b, 1), c.id[:]...)
 	} else {
@@ -62,10 +73,12 @@ func (tx *Tx) Claims() iter.Seq[Claim] {
 	}
 }
 
-func (tx *Tx) ownClaim() Claim { return Claim{tx.Sender(), tx.Signed(), tx.Signature(), &tx.ID} }
+func (tx *Tx) ownClaim() Claim { return Claim{tx.Sender(), tx.Signed(), tx.Signature(), nil, &tx.ID} }
 
 func (tx *Tx) tailClaims() []Claim {
-	claims := append(make([]Claim, 0, 1+len(tx.tail.seals)), tx.ownClaim().along(tx.tail.path))
+	own := tx.ownClaim()
+	own.Public, own.Signature = tx.tail.senderKey, withAssertion(own.Signature, tx.tail.assertion)
+	claims := append(make([]Claim, 0, 1+len(tx.tail.seals)), own.along(tx.tail.path))
 	if tx.tail.seals == nil {
 		return claims
 	}
@@ -73,7 +86,7 @@ func (tx *Tx) tailClaims() []Claim {
 	for i := range tx.tail.seals {
 		seal := &tx.tail.seals[i]
 		message := sealedMessage(tx.tail.Parties[seal.Party].Account, digest)
-		claims = append(claims, Claim{Key: seal.Key, Message: message, Signature: seal.Signature[:]}.along(seal.Path))
+		claims = append(claims, Claim{Key: seal.Key, Message: message, Signature: seal.WholeSignature(), Public: seal.Public}.along(seal.Path))
 	}
 	return claims
 }

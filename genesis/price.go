@@ -81,7 +81,7 @@ func (c *Charter) HasPrices() bool {
 	return max(c.BytePrice, c.GrowthPrice, c.NodePrice) > 0 || slices.ContainsFunc(c.Applications, func(t Tenant) bool { return t.LegPrice > 0 })
 }
 
-// Price returns the credit that ordering takes for a transaction. Seals and signatures do not count.
+// Price returns the credit that ordering takes for a transaction. Seals and signatures count only by [format.Tx.SigningBytes].
 // Each leg's price counts once for every leg, since a bundle ties up all its applications. Each minute of an idempotency key costs what a byte does.
 func (c *Charter) Price(tx *format.Tx) uint64 {
 	sum := min(tx.Growth(), MaxLegGrowth) * c.GrowthPrice
@@ -98,7 +98,7 @@ func (c *Charter) Price(tx *format.Tx) uint64 {
 	if _, free := c.Governor(tx); free {
 		return 0
 	}
-	bytes := uint64(len(tx.Signed()))
+	bytes := uint64(len(tx.Signed()) + tx.SigningBytes())
 	if tx.IsKeyed() {
 		bytes += uint64(tx.Sections().KeyLife())
 	}
@@ -129,7 +129,7 @@ func (c *Charter) RejectionPrice(tx *format.Tx) uint64 {
 	if c.NodePrice == 0 {
 		return 0
 	}
-	return uint64(len(tx.Signed()))*c.BytePrice + c.NodePrice
+	return uint64(len(tx.Signed())+tx.SigningBytes())*c.BytePrice + c.NodePrice
 }
 
 // FirstWith returns the first height at which an application has some rules or later ones, and whether a charter gives it those yet.

@@ -13,10 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/megablock/cmd/megablock/internal/signers"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/node/config"
-	"tidewater.example/megablock/internal/node/testnet"
 )
 
 type account struct {
@@ -27,7 +27,10 @@ type account struct {
 }
 
 func newAccount(name string, key ed25519.PrivateKey) account {
-	address := format.AddressOf(key)
+	return accountAt(name, format.AddressOf(key))
+}
+
+func accountAt(name string, address format.Address) account {
 	return account{name, address, address.Checksummed(), nil}
 }
 
@@ -66,18 +69,7 @@ func (c *cli) keysCommand() *cobra.Command {
 		Short: "List the keys and their addresses",
 		Args:  cobra.NoArgs,
 		RunE:  list,
-	}, &cobra.Command{
-		Use:   "new NAME",
-		Short: "Create a key",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			created, err := saveAccount(c.home, args[0], testnet.Key("", ""))
-			if err != nil {
-				return err
-			}
-			return c.show(created)
-		},
-	}, c.memberCommand(), c.joinCommand())
+	}, c.newKeyCommand(), c.encryptKeyCommand(), c.externalKeyCommand(), c.memberCommand(), c.joinCommand())
 	return cmd
 }
 
@@ -90,7 +82,7 @@ func saveNamed(home config.Home, name string, save func() error) error {
 	if !format.ValidName(name) {
 		return fmt.Errorf("%q cannot name a key: use up to %d letters, digits, '_' or '-'", name, format.MaxNameBytes)
 	}
-	for _, file := range []string{home.AccountKeyFile(name), policyFile(home, name)} {
+	for _, file := range []string{home.AccountKeyFile(name), signerFile(home, name), policyFile(home, name)} {
 		if _, err := os.Lstat(file); err == nil {
 			return fmt.Errorf("%s already has a key named %s: choose another name", home, name)
 		}
@@ -100,7 +92,9 @@ func saveNamed(home config.Home, name string, save func() error) error {
 
 func loadAccountKey(home config.Home, name string) (ed25519.PrivateKey, error) {
 	key, err := keyfile.Load(home.AccountKeyFile(name))
-	if errors.Is(err, fs.ErrNotExist) {
+	if _, other := os.Lstat(signerFile(home, name)); errors.Is(err, fs.ErrNotExist) && other == nil {
+		return nil, fmt.Errorf("@%s is encrypted, external or of another curve, and this takes a plain key of Ed25519", name)
+	} else if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s has no key named %s: see 'megablock keys'", home, name)
 	}
 	return key, err
@@ -117,23 +111,35 @@ func loadAccounts(home config.Home) (accounts, error) {
 		if strings.HasPrefix(file.Name(), ".") { // as macOS leaves beside a file that it copies
 			continue
 		}
-		if name, ok := strings.CutSuffix(file.Name(), ".key"); ok {
-			key, err := loadAccountKey(home, name)
-			if err != nil {
-				return nil, err
-			}
-			all = append(all, newAccount(name, key))
+		suffix := filepath.Ext(file.Name())
+		load, known := accountLoaders[suffix]
+		if !known {
+			continue
 		}
-		if name, ok := strings.CutSuffix(file.Name(), policySuffix); ok {
-			joint, err := loadPolicy(home, name)
-			if err != nil {
-				return nil, err
-			}
-			if slices.ContainsFunc(all, func(a account) bool { return a.Name == name && a.Address != joint.Address }) {
-				return nil, fmt.Errorf("@%s would stand for two accounts: rename %s or %s", name, home.AccountKeyFile(name), policyFile(home, name))
-			}
-			all = append(all, joint)
+		a, err := load(home, strings.TrimSuffix(file.Name(), suffix))
+		if err != nil {
+			return nil, err
 		}
+		if slices.ContainsFunc(all, func(other account) bool { return other.Name == a.Name && other.Address != a.Address }) {
+			return nil, fmt.Errorf("@%s would stand for two accounts: rename %s", a.Name, filepath.Join(filepath.Dir(home.AccountKeyFile(a.Name)), file.Name()))
+		}
+		all = append(all, a)
 	}
 	return all, nil
+}
+
+// accountLoaders read each kind of file under keys/accounts, by its suffix. None asks for a passphrase.
+var accountLoaders = map[string]func(home config.Home, name string) (account, error){
+	policySuffix: loadPolicy,
+	".key": func(home config.Home, name string) (account, error) {
+		key, err := loadAccountKey(home, name)
+		if err != nil {
+			return account{}, err
+		}
+		return newAccount(name, key), nil
+	},
+	signerSuffix: func(home config.Home, name string) (account, error) {
+		file, err := signers.Load(signerFile(home, name))
+		return accountAt(name, file.Address), err
+	},
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/usertext"
 	"tidewater.example/megablock/internal/base/wholefile"
@@ -70,11 +71,15 @@ func (c *cli) memberCommand() *cobra.Command {
 		Short: "Show a key's address as 'keys join' takes it in another home",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			key, err := loadAccountKey(c.home, strings.TrimPrefix(args[0], "@"))
+			key, err := loadSigner(c.home, args[0])
 			if err != nil {
 				return err
 			}
-			return c.show(memberView{format.AddressOf(key).Member()})
+			address, err := client.AddressOf(key)
+			if err != nil {
+				return err
+			}
+			return c.show(memberView{address.Member()})
 		},
 	}
 }

@@ -103,7 +103,7 @@ unless its first party takes it back with 'megablock revoke'.`,
 				return err
 			}
 			for _, name := range names {
-				key, err := loadAccountKey(c.home, strings.TrimPrefix(name, "@"))
+				key, err := loadSigner(c.home, name)
 				if err != nil {
 					return err
 				}
@@ -158,7 +158,7 @@ func (c *cli) sendCommand() *cobra.Command {
 			return nil, fmt.Errorf("%s is a revocation: give it to 'megablock revoke', after the file that it revokes", files[0])
 		}
 		s.deadlineIsStored = true
-		if t.Key, err = s.sponsorKey(f.sponsor); err != nil {
+		if t.Signer, err = s.sponsorKey(f.sponsor); err != nil {
 			return nil, err
 		}
 		return c.dispatch(ctx, s, f, t)

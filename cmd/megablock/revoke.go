@@ -62,7 +62,7 @@ func (s *session) revocation(ctx context.Context, p *client.Proposal, sealed []s
 			return t, fmt.Errorf("%s lacks %d of its seals: see 'megablock sign'", sealed[0], r.Lacking(0))
 		}
 		t = r.Transaction()
-		t.Key, err = s.sponsorKey(f.sponsor)
+		t.Signer, err = s.sponsorKey(f.sponsor)
 		return t, err
 	}
 	t = p.Revocation()

@@ -3,11 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -104,7 +103,7 @@ func (c *cli) deliver(ctx context.Context, s *session, f signingFlags, legs []fo
 		// Few accounts have replaced their keys, so the others are spared the question.
 		plain := t
 		plain.Legs = legs
-		if plain.Key, err = loadAccountKey(s.home, name); err != nil {
+		if plain.Signer, err = loadSigner(s.home, name); err != nil {
 			return nil, err
 		}
 		result, err := c.dispatch(ctx, s, f, plain)
@@ -192,15 +191,15 @@ func (s *session) addSigners(ctx context.Context, t *client.Transaction, f signi
 		held := 0
 		for _, key := range party.Policy.Keys {
 			if name := s.accounts.holder(key); name != "" {
-				private, err := loadAccountKey(s.home, name)
+				private, err := loadSigner(s.home, name)
 				if err != nil {
 					return err
 				}
 				t.Cosigners, held = append(t.Cosigners, private), held+1
 				// Seals with times do not cover the sender, so then one key of several may not spend its account's credit.
 				pays := key == party.Account && (!t.HasTimes() || len(party.Policy.Keys) == 1)
-				if pays && key == t.Parties[0].Account || t.Key == nil && (pays || s.actsAlone(ctx, key)) {
-					t.Key = private
+				if pays && key == t.Parties[0].Account || t.Signer == nil && (pays || s.actsAlone(ctx, key)) {
+					t.Signer = private
 				}
 			}
 		}
@@ -209,8 +208,8 @@ func (s *session) addSigners(ctx context.Context, t *client.Transaction, f signi
 				s.accounts.name(party.Account), s.accounts.policyText(party.Policy), held)
 		}
 	}
-	if f.sponsor != "" || t.Key == nil {
-		t.Key, err = s.sponsorKey(f.sponsor)
+	if f.sponsor != "" || t.Signer == nil {
+		t.Signer, err = s.sponsorKey(f.sponsor)
 	}
 	return err
 }
@@ -222,9 +221,9 @@ func (s *session) actsAlone(ctx context.Context, key format.Address) bool {
 }
 
 // sponsorKey returns the named key, or without a name one that is used only this once.
-func (s *session) sponsorKey(name string) (ed25519.PrivateKey, error) {
+func (s *session) sponsorKey(name string) (crypto.Signer, error) {
 	if name == "" {
 		return testnet.Key("", ""), nil
 	}
-	return loadAccountKey(s.home, strings.TrimPrefix(name, "@"))
+	return loadSigner(s.home, name)
 }

@@ -112,6 +112,7 @@ var twinnings = map[string]struct{ both, one func(s *oddity.Specimen) }{
 	"Reference": {one: func(s *oddity.Specimen) { s.Reference = 1 + s.Salt }},
 	"NotBefore": {both: withTimes, one: func(s *oddity.Specimen) { s.NotBefore++ }},
 	"NotAfter":  {both: withTimes, one: func(s *oddity.Specimen) { s.NotAfter++ }},
+	"Keys":      {one: func(s *oddity.Specimen) { s.Keys = []format.PublicKey{{Kind: format.P256}} }},
 	"Once":      {both: withKey, one: func(s *oddity.Specimen) { s.Once.Keep++ }},
 }
 
@@ -149,7 +150,7 @@ func TestTwinsThatDifferInAnyOneFieldGetTheirOwnResults(t *testing.T) {
 			t.Run(fmt.Sprint(field.Name, powers), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					g := vaultGenesis(len(powers))
-					if field.Name == "Once" {
+					if field.Name == "Once" || field.Name == "Keys" {
 						g.Format = genesis.Format4
 					}
 					c := charter(t, g, powers...)

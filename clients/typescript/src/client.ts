@@ -135,8 +135,9 @@ export class Client {
   }
 
   /** Refuses one leg with times unless it would wait as a bundle, since a single in its application's queue runs however long that hangs. */
-  async #checkTimes({ times, once, legs }: Body, limits: Limits): Promise<void> {
+  async #checkTimes({ times, once, legs, keys }: Body, limits: Limits): Promise<void> {
     const [{ application }] = legs;
+    if (keys) await this.#needFormat(4, "this network takes only keys of Ed25519 until its council passes format 4", limits);
     if (once) return this.#needFormat(4, "this network takes no idempotency keys until its council passes format 4: use a reference", limits);
     if (!times || legs.length > 1 || !application) return;
     const part = await this.#part(application, limits);

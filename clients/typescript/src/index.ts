@@ -3,9 +3,11 @@ export { Client, type Config, type HistoryOptions, type ReadOptions, type Revoki
 export { Forged, Forked, Lapsed, Malformed, OtherPayment, Refused, Unanswered, Unpaid, Unsettled, UpgradeNeeded } from "./errors.js";
 export { hex, textOf } from "./format/bytes.js";
 export { type Charter, type Genesis, parseGenesis, type Validator } from "./format/genesis.js";
+export { type KeyKind, PublicKey } from "./format/public_key.js";
 export type { Marks, Outcome, Output } from "./format/results.js";
 export { type Body, decodeTransaction, Feed, type Leg, leg, type Party, Policy, showLeg, type SignedTransaction } from "./format/transaction.js";
 export { Address, type Call, decodeCall, decodeValues, encodeCall, parseCall, showCall, showValue, type Value } from "./format/values.js";
+export { EcdsaKey, Passkey } from "./keys.js";
 export type { Page } from "./net/histories.js";
 export type { Endpoint } from "./net/node.js";
 export type { Payment } from "./net/payments.js";

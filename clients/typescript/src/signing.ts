@@ -2,14 +2,17 @@ import { randomBytes } from "@noble/hashes/utils";
 import { base64 } from "@scure/base";
 import { signingKey, verify } from "#platform";
 import { wellFormed } from "./errors.js";
-import { concat, decode, equal, hash, hex, Reader, tag, unhex } from "./format/bytes.js";
+import { compare, concat, decode, equal, hash, hex, Reader, tag, unhex } from "./format/bytes.js";
 import { tree } from "./format/merkle.js";
+import { PublicKey } from "./format/public_key.js";
 import { assemble, type Body, encodeBody, type Leg, memoBytes, type Party, Policy, readBody, revokeLeg, type Seal, sealed, type SignedTransaction, unsent } from "./format/transaction.js";
 import { Address } from "./format/values.js";
 
-/** Makes plain Ed25519 signatures. A hardware module can be one. */
+/** Makes signatures. A hardware module can be one. */
 export interface Signer {
   readonly address: Address;
+  /** Unless it makes plain Ed25519 signatures, the key with that address. It then signs the message's SHA-256: see `PublicKey.normalize`. */
+  readonly publicKey?: PublicKey;
   sign(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
 }
 
@@ -89,20 +92,27 @@ function bodyOf({ legs, memo, reference, growth, once }: Terms, genesis: Uint8Ar
 interface Signature {
   party: number;
   key: Address;
+  publicKey?: PublicKey;
   signature: Uint8Array;
 }
 
-/** Seals for every party, from signatures that were made before and from signers. */
-async function seal(body: Body, made: readonly Signature[], signers: Signer[]): Promise<Seal[]> {
+/** For each party, who gives its seals, as far as there are enough: signatures that were made before, or signers. */
+function sealers({ parties }: Body, t: Transaction): { key: number; signer: Omit<Signer, "address"> }[][] {
+  const { cosigners = [] } = t;
+  const [made, signers] = "proposal" in t ? [t.proposal.signatures, cosigners] : [[], [t.key, ...cosigners]];
+  return parties.map(({ policy }, party) => policy.keys.flatMap((address, key) => {
+    const earlier = made.find((s) => s.party === party && s.key.equals(address));
+    const signer = earlier ? { publicKey: earlier.publicKey, sign: () => earlier.signature } : signers.find((s) => s.address.equals(address));
+    return signer ? [{ key, signer }] : [];
+  }).slice(0, policy.threshold));
+}
+
+async function seal(body: Body, t: Transaction): Promise<Seal[]> {
   const seals: Seal[] = [];
-  for (const [party, { account, policy }] of body.parties.entries()) {
-    const sources = policy.keys.flatMap((address, key) => {
-      const signature = made.find((s) => s.party === party && s.key.equals(address))?.signature;
-      const signer = signature ? { sign: () => signature } : signers.find((s) => s.address.equals(address));
-      return signer ? [{ key, signer }] : [];
-    });
+  for (const [party, sources] of sealers(body, t).entries()) {
+    const { account, policy } = body.parties[party];
     wellFormed(sources.length >= policy.threshold, `the party ${account} has ${sources.length} of the ${policy.threshold} seals that it needs`);
-    for (const { key, signer } of sources.slice(0, policy.threshold)) seals.push({ key, path: [], signature: await signer.sign(sealed(body, account)) });
+    for (const { key, signer } of sources) seals.push({ key, path: [], signature: await signer.sign(sealed(body, account)) });
   }
   return seals;
 }
@@ -117,13 +127,14 @@ export interface Draft {
 export function bodyFor(t: Transaction, genesis: Uint8Array, expiry: bigint, salt = 0n, chainTime = 0): Body {
   const terms = "proposal" in t ? t.proposal.body : bodyOf(t, genesis, t.key.address, chainTime || surelyPassed());
   wellFormed(equal(terms.genesis, genesis), "the proposal is for another network");
-  return { ...terms, sender: t.key.address, salt, expiry };
+  const others = [t.key, ...sealers(terms, t).flat().map(({ signer }) => signer)].flatMap(({ publicKey }) => publicKey ?? []).sort((a, b) => compare(a.encoded, b.encoded));
+  const keys = others.filter((key, i) => i === 0 || !key.address.equals(others[i - 1].address));
+  return { ...terms, sender: t.key.address, salt, expiry, keys: keys.length > 0 ? keys : undefined };
 }
 
 export async function draft(t: Transaction, genesis: Uint8Array, expiry: bigint, salt = new Reader(randomBytes(8)).u64(), chainTime = 0): Promise<Draft> {
   const body = bodyFor(t, genesis, expiry, salt, chainTime);
-  const { key, cosigners = [] } = t;
-  return { body, signed: encodeBody(body), seals: await ("proposal" in t ? seal(body, t.proposal.signatures, cosigners) : seal(body, [], [key, ...cosigners])) };
+  return { body, signed: encodeBody(body), seals: await seal(body, t) };
 }
 
 /** Signs up to 1,024 drafts of one sender with one signature. */
@@ -160,11 +171,13 @@ export class Proposal {
 
   /** Reads a proposal's file, and checks each of its seals. */
   static parse(file: string): Proposal {
-    const json = JSON.parse(file.replace(/^\uFEFF/, "")) as { proposal: string; seals?: { party?: number; key: string; signature: string }[] } | null;
+    const json = JSON.parse(file.replace(/^\uFEFF/, "")) as { proposal: string; seals?: { party?: number; key: string; signature: string; public_key?: string }[] } | null;
     wellFormed(typeof json?.proposal === "string", "the file holds no proposal");
     // readBody knows where a body ends by the signature that follows.
     const proposal = new Proposal(decode(concat(base64.decode(json.proposal), new Uint8Array(64)), (r) => [readBody(r), r.raw(64)] as const)[0]);
-    for (const { party = 0, key, signature } of json.seals ?? []) proposal.#add({ party, key: Address.parse(key), signature: base64.decode(signature) });
+    for (const { party = 0, key, signature, public_key: text } of json.seals ?? []) {
+      proposal.#add({ party, key: Address.parse(key), publicKey: text ? PublicKey.parse(text) : undefined, signature: base64.decode(signature) });
+    }
     return proposal;
   }
 
@@ -187,19 +200,20 @@ export class Proposal {
   async sign(signer: Signer): Promise<this> {
     const mine = [...this.body.parties.entries()].filter(([, { policy }]) => policy.keys.some((key) => key.equals(signer.address)));
     wellFormed(mine.length > 0, `no party has the key ${signer.address}`);
-    for (const [party, { account }] of mine) this.#add({ party, key: signer.address, signature: await signer.sign(sealed(this.body, account)) });
+    for (const [party, { account }] of mine) this.#add({ party, key: signer.address, publicKey: signer.publicKey, signature: await signer.sign(sealed(this.body, account)) });
     return this;
   }
 
   #add(s: Signature): void {
     const party = this.body.parties[s.party];
-    wellFormed(party?.policy.keys.some((key) => key.equals(s.key)) && verify(s.signature, sealed(this.body, party.account), s.key.bytes),
+    const signs = (message: Uint8Array) => (s.publicKey ? s.publicKey.address.equals(s.key) && s.publicKey.verifies(s.signature, message) : verify(s.signature, message, s.key.bytes));
+    wellFormed(party?.policy.keys.some((key) => key.equals(s.key)) && signs(sealed(this.body, party.account)),
       `the seal of ${s.key} is not for this proposal`);
     if (!this.signatures.some((other) => other.party === s.party && other.key.equals(s.key))) this.signatures.push(s);
   }
 
   toJSON(): object {
-    const seals = this.signatures.map(({ party, key, signature }) => ({ party, key: key.hex, signature: base64.encode(signature) }));
+    const seals = this.signatures.map(({ party, key, publicKey, signature }) => ({ party, key: key.hex, signature: base64.encode(signature), public_key: publicKey?.toString() }));
     return { proposal: base64.encode(encodeBody(this.body)), seals };
   }
 }

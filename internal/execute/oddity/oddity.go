@@ -54,10 +54,11 @@ var oddities = map[string]func(s *Specimen){
 	"an idempotency key": func(s *Specimen) {
 		s.Once.Key, s.NotBefore, s.NotAfter = "k", 1<<41, 1<<41+1
 	},
-	"a feed of nothing": func(s *Specimen) { s.Feeds = []format.Feed{{Leg: 1, Offset: len(s.last().Call)}} },
-	"a past expiry":     func(s *Specimen) { s.Expiry = 1 },
-	"a far expiry":      func(s *Specimen) { s.Expiry += 1000 },
-	"another network":   func(s *Specimen) { s.Genesis[0]++ },
+	"a key of another curve": func(s *Specimen) { s.Keys = []format.PublicKey{{Kind: format.Passkey}} },
+	"a feed of nothing":      func(s *Specimen) { s.Feeds = []format.Feed{{Leg: 1, Offset: len(s.last().Call)}} },
+	"a past expiry":          func(s *Specimen) { s.Expiry = 1 },
+	"a far expiry":           func(s *Specimen) { s.Expiry += 1000 },
+	"another network":        func(s *Specimen) { s.Genesis[0]++ },
 }
 
 // Key returns the key of a numbered account. The oddities act for the second and third.

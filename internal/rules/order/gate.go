@@ -14,6 +14,8 @@ func gate(c *genesis.Charter, tx *format.Tx) format.Outcome {
 	switch growth := tx.Growth(); {
 	case !c.Adopted() && !isAdoption(tx):
 		return format.Reject(0, format.CodeNotAdopted, "this network takes no sections, seals, paths or node legs until its first charter starts")
+	case c.CheckKeys(tx).Status != format.Applied:
+		return c.CheckKeys(tx)
 	case growth > 0 && c.GrowthPrice == 0:
 		return format.Reject(0, format.CodeUnsupported, "this network does not sell growth")
 	case growth > genesis.MaxLegGrowth:

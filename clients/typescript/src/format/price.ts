@@ -2,7 +2,7 @@
 import { equal } from "./bytes.js";
 import type { Charter } from "./genesis.js";
 import { nodePart, type Outcome, type Place } from "./results.js";
-import { type Body, encodeBody, keyLifeOf, type Leg } from "./transaction.js";
+import { type Body, encodeBody, keyLifeOf, type Leg, signingBytesOf } from "./transaction.js";
 import { type Address, encodeCall } from "./values.js";
 
 /** The credit that ordering takes for a transaction under a charter. */
@@ -16,7 +16,7 @@ export function priceOf({ prices, applications, governors }: Charter, body: Body
     if (price === undefined) return 0n;
     sum += price;
   }
-  return (BigInt(encodeBody(body).length) + keyLifeOf(body)) * prices.byte + BigInt(legs.length) * sum;
+  return (BigInt(encodeBody(body).length + signingBytesOf(body)) + keyLifeOf(body)) * prices.byte + BigInt(legs.length) * sum;
 }
 
 /** For whom a transaction calls a method of the node, once for each leg. The legs after a vote are the council's. */

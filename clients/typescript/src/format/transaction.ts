@@ -1,8 +1,8 @@
-import { ed25519 } from "@noble/curves/ed25519";
 import { bech32m } from "@scure/base";
 import { wellFormed } from "../errors.js";
-import { compare, decode, hash, hex, type Reader, tag, utf8, Writer, zeros } from "./bytes.js";
+import { compare, concat, decode, hash, hex, type Reader, tag, utf8, Writer, zeros } from "./bytes.js";
 import { type Path, readPath, writePath } from "./merkle.js";
+import { isKey, maxAssertionBytes, PublicKey } from "./public_key.js";
 import { Address, decodeValues, showCall, showValue, unpadded, type Value, writeValue } from "./values.js";
 
 export const maxLegs = 16;
@@ -16,16 +16,6 @@ export const leastKeepMinutes = 10;
 export const maxKeyLifeMinutes = 7 * 24 * 60;
 const maxRevocationLifeMinutes = 100 * 24 * 60;
 export const minuteMs = 60_000n;
-
-/** Whether an address is a point of the curve's prime order, as every key is. So is one in sixteen of all others. */
-function isKey({ bytes, ofSeveralKeys }: Address): boolean {
-  try {
-    const point = ed25519.Point.fromHex(bytes);
-    return !ofSeveralKeys && point.isTorsionFree() && !point.isSmallOrder();
-  } catch {
-    return false;
-  }
-}
 
 /** Any `threshold` of some keys. */
 export class Policy {
@@ -118,7 +108,15 @@ export interface Body {
   growth?: bigint;
   /** The idempotency key, whose deadline is `notAfter`, and for how many more than ten minutes after that it is remembered. */
   once?: { key: Uint8Array; keepMinutes: number };
+  /** Those of the sender and of the seals that are not of Ed25519, by rising encoding. No seal covers them. */
+  keys?: PublicKey[];
 }
+
+const keyNamed = ({ keys }: Body, name: Address) => keys?.find((key) => key.address.equals(name));
+
+/** As how many bytes a body's signatures are priced. Each listed key counts for every signature that it could give. */
+export const signingBytesOf = ({ keys = [], sender, parties }: Body): number => keys.reduce((sum, { address, pricedBytes }) =>
+  sum + pricedBytes * [sender, ...parties.flatMap(({ policy }) => policy.keys)].filter((key) => key.equals(address)).length, 0);
 
 /** The Unix minute until whose start a body's idempotency key is remembered at least. */
 export const keyEndOf = ({ times, once }: Body): bigint => (times?.notAfter ?? 0n) / minuteMs + BigInt(1 + leastKeepMinutes + (once?.keepMinutes ?? 0));
@@ -146,7 +144,7 @@ export interface SignedTransaction {
 }
 
 function check(body: Body): void {
-  const { legs, parties, reference, times, growth, once } = body;
+  const { legs, parties, reference, times, growth, once, keys = [] } = body;
   wellFormed(legs.length >= 1 && legs.length <= maxLegs, `a transaction has 1 to ${maxLegs} legs`);
   wellFormed(reference !== 0n && growth !== 0n, "a reference or a growth is zero");
   wellFormed(new Set(parties.map((party) => party.account.hex)).size === parties.length, "an account is a party twice");
@@ -158,6 +156,7 @@ function check(body: Body): void {
     wellFormed(Number.isInteger(once.keepMinutes) && once.keepMinutes >= 0 && once.keepMinutes <= maxKeyLifeMinutes && keyLifeOf(body) <= (isRevocation(body) ? maxRevocationLifeMinutes : maxKeyLifeMinutes),
       "an idempotency key is remembered for a week at most, in whole minutes, or for 100 days by a revocation");
   }
+  wellFormed(keys.length <= 1 + maxSeals && keys.every((key, i) => i === 0 || compare(keys[i - 1].encoded, key.encoded) < 0), "the keys are too many, or out of order");
   wellFormed(!times || (times.notAfter > 0n && times.notBefore <= times.notAfter && times.notAfter < 2n ** 63n), "the times are out of order or range");
   const feeds = legs.flatMap(({ call, feeds = [] }, i) => feeds.map(({ offset, from }, j) =>
     from.leg < i && from.value < 16 && offset <= call.length && offset >= (feeds[j - 1]?.offset ?? 0)));
@@ -182,6 +181,7 @@ export function encodeBody(body: Body): Uint8Array {
   const feeds = legs.flatMap((leg, i) => (leg.feeds ?? []).map((feed) => ({ i, ...feed })));
   if (feeds.length > 0) w.u8(5).list(feeds, ({ i, offset, from }) => w.u8(i).uint(offset).u8(from.leg).u8(from.value));
   if (body.once) w.u8(6).bytes(body.once.key).uint(body.once.keepMinutes);
+  if (body.keys?.length) w.u8(7).list(body.keys, (key) => w.raw(key.encoded));
   return w.done();
 }
 
@@ -202,6 +202,7 @@ export function readBody(r: Reader): Body {
   if (takes(4)) body.growth = r.uint();
   if (takes(5)) r.list(() => body.legs.at(r.u8())?.feeds?.push({ offset: r.number(), from: new Feed(r.u8(), r.u8()) }), maxFeeds);
   if (takes(6)) body.once = { key: r.bytes(), keepMinutes: r.number() };
+  if (takes(7)) body.keys = r.list(() => PublicKey.read(r), 1 + maxSeals);
   wellFormed(compare(encodeBody(body), r.since(0)) === 0, "a transaction is not in its one encoding");
   return body;
 }
@@ -212,20 +213,25 @@ const idOf = (body: Body, signed: Uint8Array) => hex(new Writer().u64(body.expir
 export const expiryOf = (id: string): number => Number(`0x${id.slice(0, 16)}`);
 
 /** A body without what its sender chooses, which is what parties seal if it has times. */
-export const unsent = (body: Body): Body => ({ ...body, sender: new Address(zeros), salt: 0n, expiry: 0n });
+export const unsent = (body: Body): Body => ({ ...body, sender: new Address(zeros), salt: 0n, expiry: 0n, keys: undefined });
 
 /** The message that a key signs for a party. */
 export const sealed = (body: Body, account: Address): Uint8Array =>
-  new Writer().raw(tag("P")).raw(account.bytes).raw(hash(encodeBody(body.times ? unsent(body) : body))).done();
+  new Writer().raw(tag("P")).raw(account.bytes).raw(hash(encodeBody(body.times ? unsent(body) : { ...body, keys: undefined }))).done();
 
 /** Joins a body, whose encoding is `signed`, to its signatures. */
 export function assemble(body: Body, signed: Uint8Array, seals: Seal[], path: Path, signature: Uint8Array): SignedTransaction {
-  wellFormed([signature, ...seals.map((seal) => seal.signature)].every((s) => s.length === 64), "a signature has 64 bytes");
+  const policies = body.parties.flatMap(({ policy }) => Array<Policy>(policy.threshold).fill(policy));
+  const signings = [{ name: body.sender, signature }, ...seals.map((seal, i) => ({ name: policies[i].keys[seal.key], signature: seal.signature }))];
+  const asserted = signings.filter(({ name }) => keyNamed(body, name)?.kind === "passkey");
+  wellFormed(signings.every((s) => s.signature.length >= 64 && s.signature.length <= 64 + (asserted.includes(s) ? maxAssertionBytes : 0)), `a signature has 64 bytes, and a passkey's up to ${maxAssertionBytes} more`);
   const w = new Writer().raw(signed);
   if (seals.length > 0) w.u8(0x80);
-  for (const seal of seals) writePath(w.u8(seal.key), seal.path).raw(seal.signature);
+  for (const seal of seals) writePath(w.u8(seal.key), seal.path).raw(seal.signature.subarray(0, 64));
   if (path.length > 0) writePath(w.u8(0x81), path);
-  const bytes = w.raw(signature).done();
+  if (asserted.length > 0) w.u8(0x82);
+  for (const s of asserted) w.bytes(s.signature.subarray(64));
+  const bytes = w.raw(signature.subarray(0, 64)).done();
   wellFormed(bytes.length <= maxBytes, `a transaction has at most ${maxBytes} bytes, and this has ${bytes.length}`);
   return { id: idOf(body, signed), body, bytes };
 }
@@ -235,6 +241,8 @@ export interface Signing {
   key: Address;
   /** The party that it seals for. The sender's own has none. */
   party?: Party;
+  /** What `key` names, unless that is of Ed25519. */
+  publicKey?: PublicKey;
   path: Path;
   signature: Uint8Array;
 }
@@ -257,8 +265,13 @@ export function decodeSignings(bytes: Uint8Array): { transaction: SignedTransact
       }
     }
     const path = r.left !== 64 && r.takes(0x81) ? readPath(r, maxPath) : undefined;
-    wellFormed(r.left === 64 && path?.length !== 0, "a transaction does not end in a signature");
-    signings.push({ key: body.sender, path: path ?? [], signature: r.raw(64) });
+    const own: Signing = { key: body.sender, path: path ?? [], signature: bytes.subarray(-64) };
+    const asserted = [own, ...signings].filter((s) => (s.publicKey = keyNamed(body, s.key))?.kind === "passkey");
+    wellFormed(asserted.length === 0 || r.takes(0x82), "a passkey signs, and has no assertion");
+    for (const s of asserted) s.signature = concat(s.signature, r.bytes());
+    wellFormed(r.left === 64 && path?.length !== 0 && asserted.every((s) => s.signature.length <= 64 + maxAssertionBytes), "a transaction does not end in a signature");
+    r.raw(64);
+    signings.push(own);
     return { transaction: { id, body, bytes }, signings };
   });
 }

@@ -66,9 +66,10 @@ export function accountsOf({ transaction: t, receipt: { outcome, outputs } }: En
 /** Verifies that a transaction was signed and sealed for a network by the keys that it names. */
 export function verifySignatures({ body, bytes }: SignedTransaction, genesis: Uint8Array): void {
   proven(equal(body.genesis, genesis), "an entry is of another network");
-  for (const { key, party, path, signature } of decodeSignings(bytes).signings) {
+  for (const { key, publicKey, party, path, signature } of decodeSignings(bytes).signings) {
     const message = party ? sealed(body, party.account) : encodeBody(body);
-    proven(verify(signature, path.length > 0 ? concat(tag("R"), climb(hash(message), path)) : message, key.bytes), "an entry has a wrong signature");
+    const signed = path.length > 0 ? concat(tag("R"), climb(hash(message), path)) : message;
+    proven(publicKey ? publicKey.verifies(signature, signed) : verify(signature, signed, key.bytes), "an entry has a wrong signature");
   }
 }
 
