@@ -191,7 +191,8 @@ func (e *execution) post(r *rehearsal) bool {
 	start, outputs := 0, 0
 	for i, single := range r.singles.All() {
 		item := &r.items[i]
-		if item.posted = item.posted && e.postSingle(r, start, item.end, single); item.posted {
+		// Joined legs may have changed a policy since the rehearsal has read it.
+		if item.posted = item.posted && !e.runner.policies.stale && e.postSingle(r, start, item.end, single); item.posted {
 			e.singles.SetOutputs(r.first+i, r.outputs[outputs:item.outputsEnd]...)
 		} else if !e.runSingle(r.first+i, buffer.One(single)) {
 			return false

@@ -107,3 +107,29 @@ func TestJoinedLegsEndAsTheirBundleWould(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOrderInJoinedLegsBindsThePostingsAfterIt(t *testing.T) {
+	options := tallyOptions()
+	options.Genesis.Applications[0].Issues = []string{"USD"}
+	h := noError(Open(App{Name: "tally", Rules: 1, PolicyRules: 1, Controls: func(*Leg, string) error { return nil }, Run: Methods{"pay": func(leg *Leg) error {
+		leg.Moves("USD", leg.Sender)
+		return addTo.Post(leg, 1, 1)
+	}}.Run}, options))
+	defer h.Close()
+	h.posts.Store(true)
+	pause := format.Draft{Legs: []format.Leg{{App: "tally", Call: format.EncodeCall("pause", format.Text("USD"))}, {App: "tally", Call: format.EncodeCall("heed")}}}
+	singles := protocol.NewSingles(0)
+	for i := range 2*leastPosted + 1 {
+		if i == leastPosted {
+			singles.AddTx(noError(pause.Blank(Address{1})))
+		} else {
+			singles.Add(Address{1}, nil, format.EncodeCall("pay"))
+		}
+	}
+	response := noError(h.Execute(t.Context(), protocol.ExecuteRequest{Parent: noError(h.Info(t.Context())).Version, Rules: 1, Singles: singles}))
+	for i, result := range response.All() {
+		if (result.Code == CodeBarred) != (i > leastPosted) {
+			t.Fatalf("single %d gives %+v", i, *result)
+		}
+	}
+}

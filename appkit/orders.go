@@ -72,7 +72,7 @@ func (l *Leg) decree(o order) error {
 	return nil
 }
 
-// heed applies the orders in the purse, and discharges the application's own. A single has none, so it changes nothing.
+// heed applies the orders in the purse, and discharges the application's own. A single of one leg has none, so it changes nothing.
 func heed(l *Leg, _ struct{}) error {
 	for _, obligation := range l.purse.Obligations {
 		o, ok := l.orderIn(obligation)

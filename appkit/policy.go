@@ -60,7 +60,7 @@ func (l *Leg) policyOf(asset string) (_ policy, exists bool) {
 }
 
 // peek reads a record of a policy, and charges nothing, so that no result depends on the cache.
-// Only a bundle changes such a record. So a rehearsal of singles, which must read nothing else, may read it.
+// Only an order changes such a record, and [execution.post] takes no rehearsal after one. So a rehearsal, which must read nothing else, may read it.
 func peek[K, R any](l *Leg, t *Table[K, R], key K) (record R, exists bool) {
 	l.scratch = t.appendKey(l.scratch[:0], &key)
 	decode := func(_ int, value []byte) {

@@ -17,7 +17,7 @@ The cost is that an application which the bundle leaves out is not bound. The cl
 ## Keeping transfers parallel
 
 The ledger's transfers are [postings](postings.md): they are rehearsed on all cores without any state, and any read ends that. We had planned a flag in each account's record, and reads that a later write would void.
-Neither is needed. Only an order changes a policy, and a single has an empty purse, so a policy is constant during a segment. A rehearsal therefore reads it straight from the segment's base.
+Neither is needed. Only an order changes a policy, and a single has an empty purse, so a policy is constant during a segment, unless [joined legs](joined-legs.md) carry one. A rehearsal therefore reads it straight from the segment's base, and the rest of a segment runs serially after such an order.
 Each call remembers its assets' policies, so an asset without one costs a comparison of names. An asset with one costs a read for each account, on all cores.
 
 `BenchmarkBuild -txs 10000 -builds 15`, three times each on three cores of a busy machine, in microseconds a transaction. No asset had a policy, and both builds took two passes.
