@@ -38,11 +38,13 @@ func findRow[G comparable](ctx context.Context, c *Client, account format.Addres
 			return rowAnswer{}, 0, err
 		}
 	}
-	height := c.Height()
-	if c.verifier.book.At(height).Format < genesis.Format4 {
-		return agreeOnAccount(ctx, c, format.Subject{Account: account}, o, func(a rowAnswer) G { return gistOf(a.of(account)) })
+	if c.verifier.book.At(c.Height()).Format < genesis.Format4 {
+		a, agreement, err := agreeOnAccount(ctx, c, format.Subject{Account: account}, o, func(a rowAnswer) G { return gistOf(a.of(account)) })
+		if err != nil || c.verifier.book.At(a.height).Format < genesis.Format4 {
+			return a, agreement, err
+		}
 	}
-	o.MinHeight = max(o.MinHeight, height)
+	o.MinHeight = max(o.MinHeight, c.Height())
 	r := c.newReading(o)
 	a, err := ask(ctx, c, o, func(ctx context.Context, l *link) (rowAnswer, error) {
 		response, err := l.service.GetAccount(ctx, connect.NewRequest(&apiv1.GetAccountRequest{Account: account.String(), MinHeight: uint64(r.least), Prove: true}))

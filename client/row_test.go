@@ -6,6 +6,8 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/base/must"
+	ts "tidewater.example/megablock/internal/base/typescripttest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -21,12 +23,19 @@ func TestOneNodeProvesARowOrItsAbsence(t *testing.T) {
 	if row, height, err := c.Row(t.Context(), lock, client.ReadOptions{}); row != nil || height != n.Height() || err != nil {
 		t.Errorf("an account without a row has %v at height %d: %v", row, height, err)
 	}
+	ts.Concludes(t, `^"`+lock.String()+`"$`, n.Genesis, 0, ts.Question{"lock", payer[:]})
+	ts.Concludes(t, `^"none"$`, n.Genesis, 0, ts.Question{"lock", lock[:]})
 }
 
 func TestNoNodeCanForgeOrHideARow(t *testing.T) {
 	t.Parallel()
 	for name, forge := range map[string]func(*apiv1.GetAccountResponse){
-		"no proof":        func(r *apiv1.GetAccountResponse) { r.Proof, r.Row = nil, nil },
+		"no proof": func(r *apiv1.GetAccountResponse) { r.Proof, r.Row = nil, nil },
+		"a hidden row": func(r *apiv1.GetAccountResponse) {
+			proof := must.Get(format.ParseRowProof(r.Proof))
+			proof.Rows = nil
+			r.Proof = proof.Encode()
+		},
 		"a changed proof": func(r *apiv1.GetAccountResponse) { r.Proof[len(r.Proof)-1] ^= 1 },
 	} {
 		n := withKeys(t)
@@ -35,5 +44,6 @@ func TestNoNodeCanForgeOrHideARow(t *testing.T) {
 		if err != nil || row == nil || liar.lies.Load() == 0 {
 			t.Errorf("%s, told %d times, gives %v: %v", name, liar.lies.Load(), row, err)
 		}
+		ts.Concludes(t, `^"0{64}"$`, n.Genesis, 0, ts.Question{"lock", make([]byte, 32)})
 	}
 }

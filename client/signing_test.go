@@ -56,9 +56,9 @@ func TestAnySignerSignsAndAWrongOneIsNamed(t *testing.T) {
 		}
 	}
 	for want, cosigner := range map[string]crypto.Signer{
-		"lacks 1 of the 2 seals":     newModule(1),
-		"did not return its Ed25519": module{newModule(2).key, true},
-		"has a *ecdsa.PublicKey":     must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)),
+		"lacks 1 of the 2 seals":       newModule(1),
+		"did not return its signature": module{newModule(2).key, true},
+		"must be on P-256":             must.Get(ecdsa.GenerateKey(elliptic.P384(), rand.Reader)),
 	} {
 		tx.Cosigners = []crypto.Signer{newModule(1), cosigner, newModule(4)}
 		if _, err := c.Sign(tx); err == nil || !strings.Contains(err.Error(), want) {

@@ -8,7 +8,7 @@ import (
 )
 
 // TagJoins holds a bit for each application whose program runs joined legs. A client that ignores it takes such a receipt as it is.
-const TagJoins Tag = 20
+const TagJoins Tag = 30
 
 func (c *Charter) joining() uint64 {
 	parts, _ := codec.CutUint(c.Additions.Get(TagJoins))

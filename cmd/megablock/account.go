@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 )
 
 func (c *cli) accountCommand() *cobra.Command {
@@ -32,7 +33,17 @@ The council grants all credit: see 'megablock amend'.`,
 		if err != nil {
 			return nil, err
 		}
-		return rowView{Account: account.Address(), Row: row, Height: height, policy: s.accounts.policy}, nil
+		v := rowView{Account: account.Address(), Row: row, Height: height, policy: s.accounts.policy, ranges: func(granted int) int { return granted }}
+		for _, charter := range s.Charters() {
+			if charter.Format >= genesis.Format4 && charter.Start <= height { // Such a row has come with its proof.
+				certificate, err := s.Roots(ctx, client.ReadOptions{Height: height})
+				if v.ranges = charter.Ranges; err == nil {
+					v.Verified = s.proof(certificate)
+				}
+				return v, err
+			}
+		}
+		return v, nil
 	})
 	cmd.AddCommand(
 		c.rowCommand("open --from NAME @ACCOUNT", "Open a row for another account, at the charter's row_price", 1),
@@ -98,9 +109,10 @@ type rowView struct {
 	Account  format.Address `json:"account"`
 	Row      *format.Row    `json:"row"`
 	Height   format.Height  `json:"height"`
-	Verified *proofView     `json:"verified"` // always nil
+	Verified *proofView     `json:"verified"` // nil before charter format 4
 
 	policy func(lock format.Address) format.Policy
+	ranges func(granted int) int
 }
 
 func (v rowView) writeText(w io.Writer) {
@@ -113,8 +125,12 @@ func (v rowView) writeText(w io.Writer) {
 			fmt.Fprintf(w, "keys\treplaced by %s\n", v.policy(v.Row.Lock).Checksummed())
 		}
 		if highest := v.Row.Highest(); highest > 0 {
-			fmt.Fprintf(w, "references\tnone above %d, known from %d, in %d of %d ranges\n", highest, max(v.Row.Floor, 1), len(v.Row.Used), v.Row.MaxRanges)
+			fmt.Fprintf(w, "references\tnone above %d, known from %d, in %d of %d ranges\n", highest, max(v.Row.Floor, 1), len(v.Row.Used), v.ranges(v.Row.MaxRanges))
 		}
 	}
-	fmt.Fprintf(w, "height\t%d\nverified\tno: the nodes that were asked agree on it\n", v.Height)
+	verified := "no: the nodes that were asked agree on it"
+	if v.Verified != nil {
+		verified = v.Verified.String()
+	}
+	fmt.Fprintf(w, "height\t%d\nverified\t%s\n", v.Height, verified)
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -58,7 +59,7 @@ func (s *serial) claimKey(tx *format.Tx, earlier int64) format.Outcome {
 		return format.Outcome{}
 	}
 	times := tx.Sections()
-	if part, _ := s.genesis.Part(tx.Legs[0].App); !tx.IsBundle() && len(s.queues[part]) > 0 {
+	if part, _ := s.genesis.Part(tx.Legs[0].App); s.isSingle(tx) && len(s.queues[part]) > 0 {
 		if left := times.NotAfter - earlier; left >= 0 && left < earlier-s.queues[part][0].time {
 			return format.Outcome{Status: format.Refused, Code: format.CodeBacklog}
 		}
@@ -78,6 +79,30 @@ func (s *serial) claimKey(tx *format.Tx, earlier int64) format.Outcome {
 		return format.Reject(0, format.CodeDuplicate, "")
 	}
 	return format.Outcome{}
+}
+
+// isSingle reports whether a transaction that has been routed joins a queue. A keyed one does if all its legs are for one of the
+// first applications of a genesis with format 4, once that has its rules.
+func (s *serial) isSingle(tx *format.Tx) bool {
+	part, _ := s.genesis.Part(tx.Legs[0].App)
+	joins := s.genesis.Format >= genesis.Format4 && int(part) < len(s.genesis.Founding().Applications) && s.visit(int(part), 0).rules > 0
+	return len(tx.Legs) == 1 || joins && tx.IsKeyed() && !slices.ContainsFunc(tx.Legs, func(leg format.Leg) bool { return leg.App != tx.Legs[0].App })
+}
+
+// runSingle passes a purse through some legs.
+func (v vault) runSingle(at visit, legs []format.Leg) (_ vault, outputs format.Outputs, _ format.Outcome) {
+	var purse format.Purse
+	for i, leg := range legs {
+		var code string
+		if v, purse, code = v.run(at, leg.Call, purse); code == "" && i == len(legs)-1 {
+			code = leftover(purse)
+		}
+		if code != "" {
+			return v, nil, format.Reject(i, code, "")
+		}
+		outputs = append(outputs, v.output(at))
+	}
+	return v, outputs, format.Outcome{}
 }
 
 // freeKey gives back the key of a bundle that has ended unrun.
@@ -125,6 +150,8 @@ var keyPlants = []plant{
 		swap("internal/history/catchup/keys.go", "link.Height > last;", "link.Height > last && !BUG;")},
 	{"an early build that forgets the keys of the megablock below", "promise",
 		swap("internal/rules/order/keyset/keyset.go", "len(c.changed) > 0 {", "!BUG && ${0}")},
+	{"a joined payment whose rejection names its first leg", "promise",
+		swap("internal/execute/replica/task.go", "return format.Reject(int(result.Leg), result.Code, result.Reason)", "if BUG { result.Leg = 0 }; ${0}")},
 	{"a log of rows that has only those that change", "recovery",
 		swap("internal/rules/order/row_log.go", "page, log.cursor = u.table.tree.Sweep(page, log.cursor, len(changed)+sweptRows)", "if !BUG { ${0} }")},
 	{"a bundle that keeps its key although it never runs", "promise",

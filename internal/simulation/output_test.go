@@ -23,7 +23,7 @@ type program struct {
 }
 
 func (p program) Info(context.Context) (protocol.Info, error) {
-	return protocol.Info{NewestRules: p.rules}, nil
+	return protocol.Info{NewestRules: p.rules, Joins: true}, nil
 }
 
 func programsOf(g *genesis.Genesis) (programs []protocol.Application) {

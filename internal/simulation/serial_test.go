@@ -127,7 +127,7 @@ func (s *serial) order(time int64, txs []*format.Tx) {
 			s.settle(tx, outcome)
 		} else if outcome := s.claimKey(tx, earlier); outcome.Status != format.Applied {
 			s.settle(tx, outcome)
-		} else if part, _ := s.genesis.Part(tx.Legs[0].App); len(tx.Legs) == 1 {
+		} else if part, _ := s.genesis.Part(tx.Legs[0].App); s.isSingle(tx) {
 			singles[part] = append(singles[part], tx)
 		} else {
 			s.waiting[format.Position{Ordered: s.height, Index: index}] = tx
@@ -174,14 +174,9 @@ func (s *serial) runSegments(part, count int) format.Hash {
 	for _, segment := range s.queues[part][:count] {
 		list := make([]format.Result, len(segment.txs))
 		for i, tx := range segment.txs {
-			after, purse, code := s.vaults[part].run(segment.at, tx.Legs[0].Call, format.Purse{})
-			if code == "" {
-				code = leftover(purse)
-			}
-			if list[i].ID = tx.ID; code == "" {
-				s.vaults[part], list[i].Outputs = after, format.Outputs{after.output(segment.at)}.OrNil()
-			} else {
-				list[i].Outcome = format.Reject(0, code, "")
+			after, outputs, outcome := s.vaults[part].runSingle(segment.at, tx.Legs)
+			if list[i].ID, list[i].Outcome = tx.ID, outcome; outcome.Status == format.Applied {
+				s.vaults[part], list[i].Outputs = after, outputs.OrNil()
 			}
 			s.settle(tx, list[i].Outcome, list[i].Outputs...)
 		}

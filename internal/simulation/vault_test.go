@@ -92,12 +92,17 @@ func leftover(purse format.Purse) string {
 // runItem returns the vault after an item, and the item's result. A wrong copy adds a flaw to the state.
 func (v vault) runItem(at visit, item protocol.Item, flaw uint64) (vault, protocol.Result) {
 	after, result := v+vault(flaw), protocol.Result{}
+	var purse format.Purse
 	for i, leg := range item.Legs {
-		var purse format.Purse
-		if after, purse, result.Code = after.run(at, leg.Call, leg.Purse); result.Code == "" && item.Single {
+		if !item.Single {
+			purse = leg.Purse
+		}
+		if after, purse, result.Code = after.run(at, leg.Call, purse); result.Code == "" && item.Single && i == len(item.Legs)-1 {
 			result.Code = leftover(purse)
 		}
-		if result.Code != "" {
+		if result.Code != "" && item.Single {
+			return v, protocol.Result{Code: result.Code, Leg: uint8(i)}
+		} else if result.Code != "" {
 			return v, result
 		} else if !item.Single {
 			result.Purses = append(result.Purses, purse)

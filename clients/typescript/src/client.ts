@@ -4,7 +4,7 @@ import { concat, empty, equal, hash, hex, unhex, utf8 } from "./format/bytes.js"
 import type { Charter, Genesis } from "./format/genesis.js";
 import { chargeOf, openingsOf, priceOf, rowsNeeded } from "./format/price.js";
 import { decodeOutputs, nodePart, type Outcome, type Output } from "./format/results.js";
-import { hasUsed } from "./format/row.js";
+import { type Account, decodeRow, hasUsed } from "./format/row.js";
 import { assemble, type Body, decodeTransaction, doTheSame, encodeBody, expiryOf, type Leg, leg, maxKeyBytes, maxLegs, memoBytes, type SignedTransaction } from "./format/transaction.js";
 import type { Address } from "./format/values.js";
 import { Outcome_Status, Step_Kind } from "./gen/megablock/api/v1/api_pb.js";
@@ -26,6 +26,7 @@ import { bodyFor, draft, type Once, type Proposal, type Signer, signTogether, ty
 import type { Certificate } from "./verify/certificate.js";
 import { belongs, type Entry, hasReference, isLegsRejection, placeOf, type Subject } from "./verify/history.js";
 import { type Megablock, Pages, verifyOrdered } from "./verify/megablock.js";
+import { verifyRow } from "./verify/row.js";
 import { verifyRead } from "./verify/state.js";
 import { type Receipt, Verifier } from "./verify/verifier.js";
 
@@ -177,6 +178,19 @@ export class Client {
         outcome: status === Outcome_Status.APPLIED ? { status: "applied" } : { status: "rejected", leg, code, reason },
         outputs: reply.legs.map(({ output }) => (output.length > 0 ? decodeOutputs(concat(Uint8Array.of(1), output))[0] : { values: [], events: [] })),
       };
+    });
+  }
+
+  /** An account's row with its keys, credit and references, or undefined if it has none. Either is proven, which takes charter format 4. */
+  async account(account: Address, options: Omit<ReadOptions, "height"> = {}): Promise<{ row: Account | undefined; certificate: Certificate }> {
+    await this.#refresh(options);
+    await this.#needFormat(4, "this network proves no rows until its council passes format 4", options);
+    const minHeight = Math.max(options.minHeight ?? 0, this.#verifier.charters.find(({ format }) => format >= 4)?.start ?? 0);
+    return this.#at({ ...options, height: 0, minHeight }, async (node, { minHeight }, signal) => {
+      const reply = await node.api.getAccount({ account: account.hex, minHeight, prove: true }, { signal });
+      const certificate = await this.#chain.certificate(node, Number(reply.height), reply.certificate);
+      const row = verifyRow(reply.proof, account, certificate.node.state);
+      return { row: row && decodeRow(row), certificate, height: certificate.height };
     });
   }
 

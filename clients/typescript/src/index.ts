@@ -5,6 +5,7 @@ export { hex, textOf } from "./format/bytes.js";
 export { type Charter, type Genesis, parseGenesis, type Validator } from "./format/genesis.js";
 export { type KeyKind, PublicKey } from "./format/public_key.js";
 export type { Marks, Outcome, Output } from "./format/results.js";
+export type { Account } from "./format/row.js";
 export { type Body, decodeTransaction, Feed, type Leg, leg, type Party, Policy, showLeg, type SignedTransaction } from "./format/transaction.js";
 export { Address, type Call, decodeCall, decodeValues, encodeCall, parseCall, showCall, showValue, type Value } from "./format/values.js";
 export { EcdsaKey, Passkey } from "./keys.js";

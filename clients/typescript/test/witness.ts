@@ -115,6 +115,7 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
       if (height >= last) return [ids, confirmed];
     }
   },
+  lock: async (account: string) => (await client().account(new Address(bytes(account)), patient)).row?.lock.hex ?? "none",
   userOf: async (account: string, reference: number) => (await client().reference(new Address(bytes(account)), BigInt(reference), patient))?.receipt.id,
   // Each step is a link, or a height and its certificate. The answer has the verifier's height after each, or 0 if it refused the step.
   heights: (steps: (string | [number, string])[]) => {
