@@ -2,9 +2,11 @@ package order_test
 
 import (
 	"encoding/binary"
+	"flag"
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -99,4 +101,44 @@ func TestUnderFormat4AnAccountRemembersMoreRanges(t *testing.T) {
 	g.wantEnded(use(9))
 	g.wantEnded(use(1000))
 	g.wantEnded(use(8), format.CodeStaleReference)
+}
+
+var manyRows = flag.Int("rows", 100_000, "how many rows BenchmarkManyRows opens; ten million take 8 GB")
+
+// A height of 4,000 references of as many accounts, and a restore, with many rows.
+func BenchmarkManyRows(b *testing.B) {
+	g := adopted(b, 1)
+	g.pass(leg("grant", account(1), 0, math.MaxInt, 16))
+	g.enact(leg("set", "format", 4))
+	g.enact(leg("set", "max_rows", genesis.MostRows))
+	logged := 0
+	for rows := 0; rows < *manyRows; rows += order.MaxRowLegs {
+		g.forEach(order.MaxRowLegs, func(i int) format.Leg { return leg("open", customer(rows+i)) })
+		logged, g.batches[len(g.batches)-1] = g.dropSwept(), nil
+	}
+	var txs []*format.Tx
+	for i := range 4000 {
+		d := g.draft(format.Leg{App: "a"})
+		d.Reference = 1
+		txs = append(txs, must.Get(d.Blank(customer(i*(*manyRows/4000)))))
+	}
+	cut := batchesOf(txs...)
+	b.Run("height", func(b *testing.B) {
+		for b.Loop() {
+			g.Order(g.time, cut)
+		}
+	})
+	b.Run("restore", func(b *testing.B) {
+		var before, after runtime.MemStats
+		var restored *order.State
+		runtime.GC()
+		runtime.ReadMemStats(&before)
+		for b.Loop() {
+			restored = must.Get(order.Restore(g.genesis, g.last, g))
+		}
+		runtime.GC()
+		runtime.ReadMemStats(&after)
+		b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/float64(restored.Rows()), "memory-B/row")
+		b.ReportMetric(float64(logged)/float64(restored.Rows()), "log-B/row")
+	})
 }
