@@ -95,10 +95,19 @@ func (x *indexer) rowsOfActivity(ctx context.Context, a *client.Activity) (_ *ba
 	} else if c, err = x.chain.Roots(ctx, client.ReadOptions{Height: a.Height}); err != nil {
 		return nil, err
 	}
+	tookEffect := map[format.Height]time.Time{} // by the height that ordered
+	for _, e := range a.Entries {
+		if _, ok := tookEffect[e.Ordered]; !ok {
+			if tookEffect[e.Ordered], err = x.chain.TimeOf(ctx, e.Receipt, client.ReadOptions{}); err != nil {
+				return nil, err
+			}
+		}
+	}
 	return x.schemas.rowsBy(ctx, a.Height, func(schemaOf schemas) (*batch, error) {
 		b := newBatch(a.Height, c)
 		for position, e := range a.Entries {
 			settled := &client.Settled{Result: format.Result{ID: e.ID, Outcome: e.Outcome, Outputs: e.Outputs}, Tx: e.Tx}
+			settled.Time = tookEffect[e.Ordered].UnixMilli()
 			if err := b.addTransaction(place{int64(a.Height), int64(position)}, settled, nil, schemaOf); err != nil {
 				return nil, fmt.Errorf("transaction %s of height %d: %w", e.ID, a.Height, err)
 			}

@@ -32,6 +32,7 @@ type Chain interface {
 	Megablocks(ctx context.Context, transactions bool, o client.ReadOptions) iter.Seq2[*client.Megablock, error]
 	Watch(ctx context.Context, accounts []format.Address, from format.Height, o client.ReadOptions) iter.Seq2[*client.Activity, error]
 	Roots(ctx context.Context, o client.ReadOptions) (*client.Certificate, error)
+	TimeOf(ctx context.Context, r *client.Receipt, o client.ReadOptions) (time.Time, error)
 	Terms(ctx context.Context, o client.ReadOptions) (*client.Terms, error)
 	Schema(ctx context.Context, application string, o client.ReadOptions) (*client.Schema, error)
 	Query(ctx context.Context, q client.Query, o client.ReadOptions) (*client.Answer, error)
