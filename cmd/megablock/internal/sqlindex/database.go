@@ -97,7 +97,7 @@ func (d *Database) Progress(ctx context.Context) (p Progress, err error) {
 		return p, fmt.Errorf("the table progress is not an index's: %w", err)
 	case genesis != d.genesis.String():
 		return p, fatal{fmt.Errorf("the database holds the index of another network, whose genesis is %.12s: name another database", genesis)}
-	case found != layout && found != layoutOfAccounts:
+	case found > layoutOfAccounts:
 		return p, fatal{fmt.Errorf("the index has layout %d, which a later release wrote: upgrade this program", found)}
 	}
 	d.isOld.Store(found < layout)
