@@ -1,6 +1,10 @@
 package appkit
 
-import "errors"
+import (
+	"errors"
+
+	"tidewater.example/megablock/internal/base/stack"
+)
 
 // maxRunning bounds the goroutines of one kind in the author's code. Go cannot
 // stop one that hangs, and the node will try the same leg again and again.
@@ -21,6 +25,7 @@ func (r running) detach(run func()) (<-chan struct{}, error) {
 	}
 	done := make(chan struct{})
 	go func() {
+		stack.Grow()
 		run()
 		<-r
 		close(done)

@@ -42,5 +42,5 @@ func (x *Executor) ObjectionTo(ctx context.Context, round contract.Round, transc
 
 // NodeBy returns the node's sub-block that a release gives a megablock without a transcript.
 func (x *Executor) NodeBy(release order.Release, m *format.Manifest, batches []*format.Batch) format.SubBlock {
-	return must.Get(x.current().planBy(release, m, batches, nil)).settlement.Node
+	return must.Get(x.current().planBy(release, m, batches, func() (format.Transcript, error) { return nil, nil })).settlement.Node
 }

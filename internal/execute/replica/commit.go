@@ -9,6 +9,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/stack"
 )
 
 // usageHeights is how often a driver asks for the size of a state that has a limit.
@@ -69,6 +70,7 @@ func (d *driver) beginCommit(goesOnTo format.Height) error {
 	call.open, call.goesOnTo, d.committing = open, goesOnTo, call
 	go func() {
 		defer end()
+		stack.Grow()
 		d.make(ctx, call)
 	}()
 	return nil

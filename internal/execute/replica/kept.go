@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/stack"
 )
 
 // A trail is what a branch has run and not rewound.
@@ -91,6 +92,7 @@ func (b *Branch) Keep(rewind int, patience time.Duration) {
 	b.owned = false
 	go func() {
 		defer close(k.sealed)
+		stack.Grow()
 		k.response, k.err = s.execute(s.ctx, request)
 	}()
 	s.replica.mu.Lock()
