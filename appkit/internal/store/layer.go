@@ -195,6 +195,10 @@ type stack []*layer
 // key costs a fraction of copying a write.
 const mergeLayers = 4
 
+// In a stack that is lower than lowStack, no more than fewKeys are merged. The heights in flight have a few layers each, which
+// are committed within moments. Copying those at every height took half as long as running the ledger's segment.
+const lowStack, fewKeys = 20, 1024
+
 // push returns s with l on top. It merges layers of like size, so the height of
 // a stack and the copies of each write both grow with the logarithm of the
 // number of writes.
@@ -203,7 +207,7 @@ func (s stack) push(l *layer) stack {
 		return s
 	}
 	from, size := len(s), l.keys
-	for from > 0 && s[from-1].keys <= size {
+	for from > 0 && s[from-1].keys <= size && (len(s) >= lowStack || size+s[from-1].keys <= fewKeys) {
 		from--
 		size += s[from].keys
 	}

@@ -149,7 +149,7 @@ func (s *Store) Begin(id protocol.Version, rewind, writes int) (*Draft, error) {
 		top = top.prefix(start.writes)
 		d.parent.writes = top // Nobody else can reach it yet.
 	}
-	if len(unmerged) >= mergeLayers {
+	if len(unmerged) >= lowStack {
 		below = stack{unmerged.merge()}
 	} else if len(unmerged) > 0 {
 		below = unmerged
