@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"unicode/utf8"
 	"unsafe"
@@ -100,7 +101,7 @@ func (l layout[T]) String() string {
 	return b.String()
 }
 
-// append appends what [format.Values.Append] would.
+// append appends what [format.Values.Append] would. It may spoil the rest of b's capacity.
 func (l layout[T]) append(b []byte, record *T) []byte {
 	return appendValues(b, l.written(record), unsafe.Pointer(record))
 }
@@ -110,9 +111,14 @@ func appendValues(b []byte, fields []field, record unsafe.Pointer) []byte {
 		f := &fields[i]
 		switch at := unsafe.Add(record, f.offset); f.shape {
 		case shapeUint:
-			b = codec.AppendUint(append(b, byte(format.KindUint)), *(*uint64)(at))
+			if cap(b)-len(b) < numberWidth {
+				b = slices.Grow(b, numberWidth)
+			}
+			room := (*[numberWidth]byte)(b[len(b):cap(b)])
+			room[0] = byte(format.KindUint)
+			b = b[:len(b)+1+codec.PutUint((*[numberWidth - 1]byte)(room[1:]), *(*uint64)(at))]
 		case shapeText:
-			if !utf8.ValidString(*(*string)(at)) {
+			if !isText(*(*string)(at)) {
 				panic("appkit: text is not UTF-8")
 			}
 			b = codec.AppendBytes(append(b, byte(format.KindText)), *(*string)(at))
@@ -158,6 +164,19 @@ func cutFields(fields []field, record unsafe.Pointer, b []byte) (_ []byte, ok bo
 			*(*uint64)(at), b = n, b[1+size:]
 			continue
 		}
+		// Nor need a short name or an address.
+		if f.shape == shapeText && len(b) > 1 && format.Kind(b[0]) == format.KindText && b[1] < utf8.RuneSelf && int(b[1]) <= len(b)-2 {
+			text := codec.String(b[2 : 2+int(b[1])])
+			if !isText(text) {
+				return nil, false
+			}
+			*(*string)(at), b = text, b[2+len(text):]
+			continue
+		}
+		if f.shape == shapeAddress && len(b) >= addressBytes && format.Kind(b[0]) == format.KindAddress {
+			*(*Address)(at), b = Address(b[1:]), b[addressBytes:]
+			continue
+		}
 		if f.since > 0 && len(b) == 0 {
 			break
 		}
@@ -172,6 +191,18 @@ func cutFields(fields []field, record unsafe.Pointer, b []byte) (_ []byte, ok bo
 		}
 	}
 	return b, true
+}
+
+// isText is [utf8.ValidString], but spares a call for the names of a few letters that most texts are.
+func isText(s string) bool {
+	if len(s) > 8 {
+		return utf8.ValidString(s)
+	}
+	var all byte
+	for i := range len(s) {
+		all |= s[i]
+	}
+	return all < utf8.RuneSelf || utf8.ValidString(s)
 }
 
 // store reports whether v is of the field's kind, and if so writes it at its place.

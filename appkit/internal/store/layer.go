@@ -255,11 +255,19 @@ func (s stack) merge() *layer {
 // expect prepares for a search.
 func (l *layer) expect(hash uint32) { prefetch.At(&l.slots[l.home(hash)], 1) }
 
+// expect leaves out the layers that are small enough to stay in the cache.
+func (s stack) expect(hash uint32) {
+	const cachedSlots = 1 << 10
+	for _, l := range s {
+		if len(l.slots) > cachedSlots {
+			l.expect(hash)
+		}
+	}
+}
+
 // find is like [layer.find].
 func (s stack) find(hash uint32, key []byte) (value []byte, written bool) {
-	for _, l := range s {
-		l.expect(hash)
-	}
+	s.expect(hash)
 	for _, l := range slices.Backward(s) {
 		if value, written = l.find(hash, key); written {
 			break

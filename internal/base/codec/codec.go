@@ -19,6 +19,22 @@ func AppendUint[N ~uint8 | ~uint32 | ~uint64 | ~int](b []byte, n N) []byte {
 	return binary.AppendUvarint(b, uint64(n))
 }
 
+// PutUint writes what [AppendUint] would, and returns its size. It may spoil the rest of b, and in return has no loop for most numbers.
+func PutUint(b *[binary.MaxVarintLen64]byte, n uint64) (size int) {
+	const more = 0x8080808080808080
+	size = (bits.Len64(n|1) + 6) / 7
+	binary.LittleEndian.PutUint64(b[:], spread(n)|more&(1<<(8*uint(size-1))-1))
+	b[8], b[9] = byte(n>>56), 1 // The highest bit is also the one that says that a tenth byte follows.
+	return size
+}
+
+// spread undoes [pack], for the low 56 bits.
+func spread(n uint64) uint64 {
+	n = n&0x000000000fffffff | n&0x00fffffff0000000<<4
+	n = n&0x00003fff00003fff | n&0x0fffc0000fffc000<<2
+	return n&0x007f007f007f007f | n&0x3f803f803f803f80<<1
+}
+
 // CutUint returns the integer that [AppendUint] wrote at the start of b, and its
 // size in bytes, which is zero if there is none.
 func CutUint(b []byte) (n uint64, size int) {

@@ -39,3 +39,18 @@ func TestASlabsSlicesDoNotOverlap(t *testing.T) {
 		}
 	}
 }
+
+func FuzzPutUint(f *testing.F) {
+	for bit := range 64 {
+		f.Add(uint64(1) << bit)
+		f.Add(^uint64(0) >> bit)
+		f.Add(uint64(0xa5c3_96f0_1e2d_4b87) >> bit)
+	}
+	f.Add(uint64(0))
+	f.Fuzz(func(t *testing.T, n uint64) {
+		var b [binary.MaxVarintLen64]byte
+		if size := PutUint(&b, n); !bytes.Equal(b[:size], AppendUint(nil, n)) {
+			t.Errorf("%d is written as %x", n, b[:size])
+		}
+	})
+}
