@@ -148,7 +148,14 @@ func (o Output) Append(b []byte) []byte {
 func (o Output) Equal(other Output) bool { return o == other }
 
 // ParseOutput decodes one leg's output.
-func ParseOutput(b []byte) (Output, error) { return codec.Parse(b, readOutput) }
+func ParseOutput(b []byte) (Output, error) {
+	r := codec.NewReader(b) // With [codec.Parse] it would be on the heap, once for every result of a segment.
+	output := readOutput(r)
+	if err := r.Close(); err != nil {
+		return Output{}, err
+	}
+	return output, nil
+}
 
 func readOutput(r *codec.Reader) Output {
 	from := r.Rest()

@@ -111,7 +111,7 @@ func (d *driver) replay(checkpoint format.Height) error {
 		if err != nil {
 			return err
 		}
-		r.version, r.items, outputs[i] = response.Version, r.items+t.Size(), t.output(response)
+		r.version, r.items, outputs[i] = response.Version, r.items+t.Size(), t.output(response, nil)
 	}
 	r.height, r.want = r.height+1, want
 	if got, asClaimed := Summarize(format.Hash{}, tasks, outputs); got.Results != want.Results || !asClaimed {
