@@ -13,6 +13,8 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/engine/contract"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/rules/report"
 )
 
 // A block is a proposal that stands on another, which need not be decided.
@@ -218,6 +220,13 @@ func TestAnApplicationThatCannotUndoRunsOnlyWhatIsDecidedAndKeepsUp(t *testing.T
 		g := vaultGenesis(4)
 		g.Applications[partOf("c")].SinglesOnly = true
 		c := newCluster(t, g)
+		for _, n := range c.nodes { // Validator 3 has only its own copy to go by.
+			n.alterStandings(func(to mesh.Peer, s *report.Standing) {
+				if to == 3 {
+					s.Reports = nil
+				}
+			})
+		}
 		var top *block
 		var ids []format.ID
 		for height := range int64(12) {
