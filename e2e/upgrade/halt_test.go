@@ -18,6 +18,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/app/ranges"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/node/config"
@@ -48,15 +49,17 @@ func init() {
 	options := appkit.Options{Genesis: must.Get(genesis.Load(os.Getenv("MEGABLOCK_GENESIS")))}
 	app := &lazySaver{Host: must.Get(appkit.Open(Upgraded(Counter(false), os.Getenv("COUNTER_RULES_FROM")), options))}
 	var saved lazyFile
-	if text, err := os.ReadFile(file); err == nil && json.Unmarshal(text, &saved) == nil {
-		must.Get(app.Host.Import(ctx, saved.Height, saved.Root, saved.Chunk))
+	if text, err := os.ReadFile(file); err == nil && json.Unmarshal(text, &saved) == nil && saved.Height > 0 {
+		must.Get(app.HeldRanges(ctx))
+		must.Get(app.ImportRange(ctx, ranges.Want{Height: saved.Height}, saved.Root, saved.Chunk))
+		must.Do(app.Host.CommitRanges(ctx, saved.Height, saved.Root))
 		app.durable = saved.Height
 	}
 	app.save = func() {
 		app.mu.Lock()
 		defer app.mu.Unlock()
 		info := must.Get(app.Host.Info(ctx))
-		text := must.Get(json.Marshal(lazyFile{info.Height, info.Root, must.Get(app.Export(ctx, info.Height, 0, 0)).Data}))
+		text := must.Get(json.Marshal(lazyFile{info.Height, info.Root, must.Get(app.ExportRange(ctx, ranges.Want{Height: info.Height})).Data}))
 		if os.WriteFile(file+".next", text, 0o600) == nil && os.Rename(file+".next", file) == nil {
 			app.durable = info.Height
 		}
@@ -84,15 +87,15 @@ func (a *lazySaver) Commit(ctx context.Context, version protocol.Version, height
 	return a.durable, err
 }
 
-func (a *lazySaver) Import(ctx context.Context, height format.Height, root format.Hash, chunk []byte) (protocol.ImportProgress, error) {
+func (a *lazySaver) CommitRanges(ctx context.Context, height format.Height, root format.Hash) error {
 	if os.Getenv("LAZY_SAVER_FAILS_IMPORTS") != "" {
-		return protocol.ImportProgress{}, errors.New("that state needs later rules")
+		return errors.New("that state needs later rules")
 	}
-	progress, err := a.Host.Import(ctx, height, root, chunk)
-	if progress.Done {
+	err := a.Host.CommitRanges(ctx, height, root)
+	if err == nil {
 		a.save()
 	}
-	return progress, err
+	return err
 }
 
 // The next program cannot replay a height that this one has committed and not saved.

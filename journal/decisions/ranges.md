@@ -23,6 +23,9 @@ Writes to the copy's own state are kept as writes. The first draft asked for sma
 A peer's "gone" and "not yet" prove nothing. An import of a snapshot therefore moves to a newer height only four times, ever more slowly, and can still wait two minutes for one that the only running copy has skipped.
 Ranges need not choose. A stalled request stays open, and another is made beside it at the newest height. Letting the peer choose the height was rejected, since a liar would choose ones that are about to expire.
 
+The simulation's seed 1636 at a0542b25 then showed a fetch that never ended. A round trip took over half as long as the peers' logs reached. Half of the ranges expired, the target moved for them, and the other half expired meanwhile.
+So the target now stays while only a few ranges have expired. With many it must move, or it would expire itself and take all with it.
+
 ## Filling the link
 
 `TestAWipedCopyReturnsInLittleMoreThanItsStateDividedByItsLink` fetches 1 GiB in fake time, with round trips of 80 ms. The application is a model that takes no CPU, and the net writes are 200 kB a second. The figures are the time divided by state ÷ link.

@@ -7,6 +7,8 @@ const (
 	leastBits = 3
 	// drift is how far the target may fall behind while ranges are missing. Peers serve that many heights from memory.
 	drift = 32
+	// fewRanges come in about one round trip.
+	fewRanges = 16
 )
 
 // A Want asks for a range as it is at a height. Unless Since is zero, the copy has it as it was then, and needs only the net writes.
@@ -21,13 +23,15 @@ type Want struct {
 //  2. Meanwhile a range is renewed once it is half as old as the peers' logs reach. So a fetch may outlast those logs.
 //     One missing range is always on its way, so renewals cannot take the whole link.
 //  3. Once none is missing the target stays, and the oldest ranges reach it first.
-//  4. If the peers no longer have the writes since some height, all ranges that are as old are missing again.
+//  4. If the peers no longer have the writes since some height, all ranges that are as old are missing again. If those are few, the target
+//     stays for them. Over a slow link, to move it would let the other ranges expire in turn, for ever.
 type Plan struct {
 	parts   Map[holding]
 	target  format.Height
 	reach   format.Height // of the peers' logs, as far as is known
 	floor   format.Height // ranges up to this height are of no use
 	missing int           // the open wants for missing ranges
+	expired bool          // the writes for some range were gone
 	bits    int           // of the last range that came whole
 }
 
@@ -62,6 +66,9 @@ func (p *Plan) Target() format.Height { return p.target }
 // Floor returns the height up to which ranges count as missing.
 func (p *Plan) Floor() format.Height { return p.floor }
 
+// Reach returns how many heights the peers' logs are now thought to have.
+func (p *Plan) Reach() format.Height { return p.reach }
+
 // Done reports whether every range is at the target.
 func (p *Plan) Done() bool {
 	for _, part := range p.parts {
@@ -87,7 +94,7 @@ func (p *Plan) Next(newest format.Height) (_ Want, ok bool) {
 			oldest = part
 		}
 	}
-	if missing != nil && newest >= p.target+drift {
+	if missing != nil && newest >= p.target+drift && (!p.expired || p.Left() > fewRanges) {
 		p.target = newest
 	}
 	if oldest != nil && oldest.Value.height == p.target {
@@ -130,7 +137,7 @@ func (p *Plan) TooLarge(w Want) { p.parts.Set(w.Halves()[0], *p.end(w)) }
 func (p *Plan) Gone(w Want, base format.Height) {
 	p.end(w)
 	if p.floor = max(p.floor, w.Since); w.Since != base {
-		p.reach = min(p.reach, w.Height-w.Since)
+		p.reach, p.expired = min(p.reach, w.Height-w.Since), true
 	}
 }
 

@@ -76,3 +76,26 @@ func TestARangeThatIsGoneTakesOnlyThoseAsOldWithIt(t *testing.T) {
 		t.Errorf("it wants so many ranges since each height: %v", wants)
 	}
 }
+
+// Each round trip takes longer than the peers' logs reach, so ranges can meet only by coming whole from one height.
+func TestAFewRangesThatHaveExpiredDoNotAgeTheOthers(t *testing.T) {
+	held := Uniform[format.Height](100)
+	held.Set(Range{Bits: 1}, 200)
+	p := Begin(held, 0, 200, 600)
+	for newest := format.Height(300); !p.Done(); newest += 100 {
+		var round []Want
+		for w, ok := p.Next(newest); ok; w, ok = p.Next(newest) {
+			round = append(round, w)
+		}
+		for _, w := range round {
+			if w.Since == 0 {
+				p.Served(w)
+			} else {
+				p.Gone(w, 0)
+			}
+		}
+		if p.Target() != 200 {
+			t.Fatalf("the target has moved to %d", p.Target())
+		}
+	}
+}

@@ -3,6 +3,7 @@ package catchup
 // This file fetches the ranges of an application's state that a [ranges.Plan] wants.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,11 +34,11 @@ var (
 
 // A fetch is what an importer of ranges has learnt so far.
 type fetch struct {
-	floor   format.Height // see [ranges.Begin]
-	lag     format.Height // by which the peers' copies seem to trail the chain
-	whole   bool          // it has needed more than net writes
-	began   time.Time
-	movedAt time.Time // when the last range came, if any has
+	floor, reach format.Height // see [ranges.Begin]
+	lag          format.Height // by which the peers' copies seem to trail the chain
+	whole        bool          // it has needed more than net writes
+	began        time.Time
+	movedAt      time.Time // when the last range came, if any has
 }
 
 // runRanges brings the application from the state that info describes to that of the importer's height, or of a later one, which it then
@@ -92,9 +93,9 @@ func (i *importer) fetchRanges(ctx, offer context.Context) error {
 			}
 			cancel()
 		}
-		plan := ranges.Begin(held.Ranges, i.floor, i.height, held.Reach)
+		plan := ranges.Begin(held.Ranges, i.floor, i.height, cmp.Or(i.reach, held.Reach))
 		err = i.follow(ctx, offer, plan, held.Height)
-		i.floor = max(i.floor, plan.Floor())
+		i.floor, i.reach = max(i.floor, plan.Floor()), plan.Reach()
 		if !errors.Is(err, errReplan) && !errors.Is(err, protocol.ErrUnknownVersion) || !wait.Sleep(ctx, applyPause) {
 			return err
 		}
