@@ -19,6 +19,9 @@ const (
 	slowTurn                    = 500 * time.Millisecond
 	// overrunLife is for how long that is believed. A wrong bound can keep the waits long, and so would never lift.
 	overrunLife = 20 * time.Second
+	// The chain is taken to carry one leastChainPart of this node's speed in any case. Slow heights
+	// with little or nothing in them show nothing of its rate, and must not shut the door.
+	leastChainPart = 8
 )
 
 // A drain finds the rate of a chain that is overrun. A turnover is the time in which
@@ -56,15 +59,15 @@ func (d *drain) endTurn(took time.Duration, waiting int, now time.Time) {
 		d.best = 0
 	}
 	d.best, d.rate = max(d.best, rate), max(d.rate, rate)
-	if d.growth >= growingTurns && float64(waiting)*took.Seconds() >= float64(d.ordered)*slowTurn.Seconds() {
+	if d.growth >= growingTurns && waiting > 0 && float64(waiting)*took.Seconds() >= float64(d.ordered)*slowTurn.Seconds() {
 		d.rate, d.until = d.best, now.Add(overrunLife)
 	}
 }
 
-// bound returns the most weight a second that the doors should count on.
-func (d *drain) bound(now time.Time) int {
+// bound returns the most weight a second that the door of a node with some speed should count on.
+func (d *drain) bound(speed int, now time.Time) int {
 	if now.Before(d.until) {
-		return int(d.rate)
+		return max(int(d.rate), speed/leastChainPart)
 	}
 	return math.MaxInt
 }
@@ -72,9 +75,7 @@ func (d *drain) bound(now time.Time) int {
 // followDrain is told what a height has ordered: all of it, and what was in the lanes. The caller holds l.mu.
 func (l *Lanes) followDrain(held []*held, all []*format.Batch, now time.Time) {
 	l.drain.note(weighHeld(held), doorWeightOf(all), l.pool.others(noLane), now)
-	l.atDoor.Lock()
-	defer l.atDoor.Unlock()
-	l.door.SetChainRate(l.drain.bound(now))
+	l.applySpeed()
 }
 
 // noLane is the number of none.

@@ -6,6 +6,8 @@ import (
 	"time"
 )
 
+const testSpeed = 80_000
+
 // boundsAfter plays heights under a steady load that nobody refuses, and returns the drain's bound after each.
 // A height orders all that waits, and lasts as long as the function says.
 func boundsAfter(heights, offered int, lasts func(height, cut int) time.Duration) (bounds []int) {
@@ -16,7 +18,7 @@ func boundsAfter(heights, offered int, lasts func(height, cut int) time.Duration
 		waiting := int(float64(offered) * took.Seconds())
 		now = now.Add(took)
 		d.note(cut, cut, waiting, now)
-		cut, bounds = waiting, append(bounds, d.bound(now))
+		cut, bounds = waiting, append(bounds, d.bound(testSpeed, now))
 	}
 	return bounds
 }
@@ -63,5 +65,15 @@ func TestABoundThatWasSetByChanceGivesWayToTheRateAndThenEnds(t *testing.T) {
 	})
 	if bounds[9] >= offered || bounds[11] < offered*99/100 || bounds[39] != math.MaxInt {
 		t.Errorf("the bounds are %v", bounds)
+	}
+}
+
+func TestSlowHeightsWithLittleWorkLeaveTheDoorOpen(t *testing.T) {
+	for _, offered := range []int{0, 3} {
+		for height, bound := range boundsAfter(10, offered, func(height, _ int) time.Duration { return 100 * time.Millisecond << height }) {
+			if bound < testSpeed/leastChainPart || offered == 0 && bound != math.MaxInt {
+				t.Errorf("with %d a second, the bound is %d at height %d", offered, bound, height)
+			}
+		}
 	}
 }

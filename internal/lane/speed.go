@@ -152,6 +152,7 @@ func (l *Lanes) applySpeed() {
 	l.pool.speed = speed * txWeight
 	l.atDoor.Lock()
 	l.door.SetSpeed(l.pool.speed)
+	l.door.SetChainRate(l.drain.bound(l.pool.speed, time.Now()))
 	l.atDoor.Unlock()
 	l.metrics.speed.Set(float64(speed))
 	l.metrics.capacity.Set(float64(l.capacity))

@@ -93,3 +93,6 @@ In `TestWhatIsAdmittedSettlesSoonWhileANeededVoterIsStarved`, 320 are offered a 
 
 The limit is 1,500. A lower speed also shortens the door's queue as retries raise the load, which could keep a sound network refusing, so the bound is one of its own.
 It ends after 20 s, since a wrong one could otherwise keep the waits long for good. Under a lasting overrun the waits therefore rise once in 20 s, until three turns have grown again.
+
+**As first built, this shut the door of an idle network.** On a starved machine three empty heights in a row can each take longer than the last, and the rate that they showed was zero. Two tests with real processes then had a lone transaction refused for minutes.
+The bound now needs something to be waiting, is never below an eighth of the node's own speed, and also ends while no height comes.
