@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater.example/megablock/format"
 )
 
 // Each copy that an overloaded network admits is a transaction less that it settles.
@@ -48,4 +50,32 @@ func TestALyingThirdMakesNoCrowd(t *testing.T) {
 			t.Errorf("after the refusals of %v, the client is in a crowd: %t", m.crowds.slots[f].refusers.witnesses, m.crowds.has(f, time.Now()))
 		}
 	})
+}
+
+// Otherwise a gateway with a timetable would send a flood, and all else, to the one validator that ignores the shares.
+func TestARefusalThatAllNodesMakeCountsAgainstNone(t *testing.T) {
+	for name, c := range map[string]struct {
+		refusing  func(endpoint int) bool
+		penalised bool
+	}{"all": {anyone, false}, "one": {isNear, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newModel(t, 4)
+			m.set(crying, c.refusing)
+			send := func(endpoint int) {
+				tx := &format.Tx{ID: format.ID{byte(endpoint), byte(m.serial)}, Bytes: []byte{0}, Legs: []format.Leg{{App: "steady"}}}
+				m.serial++
+				m.Start(t.Context(), Submission{
+					Sign: func() (*format.Tx, error) { return tx, nil }, Done: func(*Receipt, error) {},
+					Route: Route{Entry: []int{endpoint}, Retry: Retry{After: time.Second, Tries: 1}},
+				})
+				m.admit(m.nodes[endpoint])
+			}
+			for _, endpoint := range []int{1, 2, 0} {
+				send(endpoint)
+			}
+			if penalty := m.router.view(0).penalty[singles]; penalty > 0 != c.penalised {
+				t.Errorf("when %s refuse, its penalty is %v", name, penalty)
+			}
+		})
+	}
 }

@@ -233,7 +233,10 @@ func (g *guard) giveUp(f *flight) {
 // setBack ends the current attempt.
 func (g *guard) setBack(f *flight, err error) {
 	f.session, f.lastErr = nil, err
-	if f.Route.Retry.fixed() {
+	// What all honest nodes refuse is no fault of this one. Or the client would turn to one that ignores the shares.
+	refusal, refused := errors.AsType[*Error](err)
+	shared := refused && refusal.Backlog && g.crowds.has(f.footprint, g.now)
+	if f.Route.Retry.fixed() && !shared {
 		g.charge(f)
 	}
 	if f.Setback != nil {

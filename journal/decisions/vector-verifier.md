@@ -28,7 +28,7 @@ An equation has a fixed cost of about six single checks with AVX2, and under two
 
 **The table of proven claims** costs 0.45 µs a transaction, which is over a quarter of a check with IFMA. Vector verifiers now skip it for plain transactions. So a plain transaction that a client has sent to two validators is checked twice. Signatures that several transactions share are still remembered.
 
-**Hints** save 2 to 2.4 µs with AVX2, and 0.4 with IFMA on Zen 5, for a quarter more bytes. So a validator with IFMA declines them. On the crowded Intel machine they saved 2 µs even with IFMA. If a quiet one confirms that, the choice should follow a measurement at the start, and not the variant.
+**Hints** save 2 to 2.4 µs with AVX2, and 0.4 with IFMA on Zen 5, for a quarter more bytes. So such a validator declines them. On the crowded Intel machine they saved 2 µs even with IFMA. So the choice now follows a measurement at the start: decoding a point took that machine 1.0 µs, and 0.3 with its hint.
 
 ## Guards
 
@@ -45,6 +45,8 @@ The prototype took the variant from a global variable, so one process could test
 ## Fuzzing
 
 `FuzzEveryVariantAgreesWithTheLibrary` ran for 32 minutes on two cores at nice 19, with both variants, and found no difference in 815,000 inputs. That was two runs. The first ended after 13 minutes because we paused it and Go's watchdog took that for a hang. The input that it saved passes.
+
+It then ran for 61 minutes without a break on one core, with both variants, and found no difference in 601,175 inputs.
 
 ## What is not done
 

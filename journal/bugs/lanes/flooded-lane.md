@@ -23,6 +23,19 @@
 
 **A wrong first try.** The flood was found from every nth batch. The test's batches alternate between one payment and twenty of the flood, so the sample met only payments, and the validators copied the flood. Everybody then waited 1.8 s. Every batch is now sampled.
 
+## A second round
+
+`rush-traitor.json` still failed on a quiet machine, with bystanders' p99s of 935, 790 and 1,320 ms in `few`, `crowd` and `fat`, and the traders' 1,400 and 1,350. The same workload at a 25th of its rate, with a capacity to match, showed why on four cores:
+
+| Cause | Change | At that rate, before and after |
+|---|---|---|
+| A flood was found by the number of its transactions, and `fat` has few. | It is found by weight. | The median at the traitor in `fat`: 800 ms, and then 432. A second run had 740 on a machine where the honest validators had 665. |
+| The flood's clients have a timetable, and held each refusal against the honest node that made it. So the traitor got twice its share of everything. | A refusal that over a third make counts against none. | The traitor's transactions in `few`, beside 11,400 to 12,400 elsewhere: 26,000, and then 16,700 |
+| The flooded application's other users were never copied. | They are, if a few payers make the flood. | Not measured alone |
+| Copies were made only when a height was ordered. | They are also made every 50 ms. | Not measured alone |
+
+A lane now counts as backed up once a cut has had a batch that came 150 ms after its front. A count of heights had to allow for those in flight, and so came late.
+
 ## What remains
 
 - An honest gateway that sends over three quarters to one application looks the same while it has a backlog. Up to a quarter of its transactions are then ordered twice, which costs their bytes and signatures and no execution.
