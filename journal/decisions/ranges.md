@@ -48,8 +48,16 @@ A first rule allowed three renewals on their way for each missing range. A fetch
 
 ## Serving
 
-A peer compares the two trees by their hashes, and rewinds through its log the buckets that it enters. The old merge of the log was quicker for all keys at once, but it parsed every unsaved write for each call, which thousands of calls cannot afford.
-The first buckets show whether a range has too many writes, and the asker is charged for the log that was read.
+The first version compared the two trees by their hashes, and rewound through the log the buckets that it entered. It was simpler, and nobody had timed it. It cost 14 times what the old leap's pages had, so a peer now merges its log again, for one range at a time.
+It sorts each unsaved height once for all calls. The first groups of buckets show whether a range has too many writes, and the asker is charged for the log that was read.
+
+| CPU on a busy machine, one run each, a million accounts | Leap and snapshot | Comparing trees | Now |
+|---|---|---|---|
+| Serving 30 s of 30,000 uniform writes a second (`BenchmarkWrites`) | 0.74 s | 10.7 s | 1.7 s |
+| Serving the whole state (`BenchmarkStart`) | 0.18 s | 1.85 s | 0.17 s |
+| Importing it | 4.8 s | 4.2 s | 4.0 s |
+
+Serving writes still costs twice what it did. These are too many for eight replies, so each eighth is begun, given up, and served as halves.
 
 ## The check
 

@@ -107,7 +107,8 @@ func (m model) mixed(other model, within trie.Range) model {
 func TestAnyRangeComesWholeOrAsWrites(test *testing.T) {
 	peer, states := servePast(test)
 	rapid.Check(test, func(t *rapid.T) {
-		from, to := format.Height(rapid.IntRange(1, rangeHeights).Draw(t, "from")), rapid.IntRange(0, rangeHeights).Draw(t, "to")
+		from := format.Height(rapid.IntRange(1, rangeHeights).Draw(t, "from"))
+		to := rapid.IntRange(int(from), rangeHeights).Draw(t, "to")
 		key := rapid.SampledFrom(slices.Concat(crowdedKeys(), someKeys)).Draw(t, "key")
 		w := ranges.Want{Range: rangeAround(key, rapid.OneOf(rapid.IntRange(0, 24), rapid.IntRange(0, 256)).Draw(t, "bits")), Height: format.Height(to), Since: from}
 		if rapid.Bool().Draw(t, "whole") {
@@ -256,19 +257,23 @@ func TestWritesThatNoApplicationCouldMakeAreRefused(t *testing.T) {
 func TestServingWritesReadsABoundedPartOfTheLog(t *testing.T) {
 	t.Parallel()
 	const valueBytes, last = 200_000, 40
-	s := open(t, reaching(vfs.NewMem(), last))
-	for height := range last {
-		commit(t, s, model{"hot": fmt.Sprint(height, strings.Repeat("x", valueBytes))})
-		must.Do(s.saver.save())
+	s := open(t, reaching(vfs.NewMem(), 1000))
+	runTo := func(last format.Height) {
+		for s.height() < last {
+			commit(t, s, model{"hot": fmt.Sprint(s.height(), strings.Repeat("x", valueBytes))})
+			must.Do(s.saver.save())
+		}
 	}
+	runTo(last)
 	short := must.Get(s.ExportRange(ranges.Want{Range: rangeAround("hot", 16), Height: 3, Since: 1}))
 	if reply := must.Get(trie.ParseRange(rootAt(s, 3), rangeAround("hot", 16), short.Data)); reply.Kind != trie.RangeWrites || len(reply.Changes) != 1 {
 		t.Errorf("two heights have %d writes, in a reply of kind %d", len(reply.Changes), reply.Kind)
 	}
-	if short.Work < 2*(last-4)*valueBytes {
+	if short.Work < (last-4)*valueBytes {
 		t.Errorf("the peer is charged for only %d bytes of the log", short.Work)
 	}
-	if wide := must.Get(s.ExportRange(ranges.Want{Height: last, Since: 1})); trie.RangeKind(wide.Data[0]) != trie.RangeWhole {
+	runTo(sinceBytes/valueBytes + 10)
+	if wide := must.Get(s.ExportRange(ranges.Want{Height: s.height(), Since: 1})); trie.RangeKind(wide.Data[0]) != trie.RangeWhole {
 		t.Errorf("it has gone on through the log for all keys, and gives a reply of kind %d", wide.Data[0])
 	}
 }

@@ -40,7 +40,7 @@ func TestWhateverIsOnTheStageTheCopyReachesThePeersState(test *testing.T) {
 					Range:  rangeAround(rapid.SampledFrom(crowdedKeys()).Draw(t, "key"), rapid.IntRange(0, 18).Draw(t, "bits")),
 					Height: format.Height(rapid.IntRange(int(held.Height)+1, rangeHeights).Draw(t, "height")),
 				}
-				if parts := held.Ranges.Over(w.Range); len(parts) == 1 && rapid.IntRange(0, 3).Draw(t, "writes") > 0 {
+				if parts := held.Ranges.Over(w.Range); len(parts) == 1 && parts[0].Value <= w.Height && rapid.IntRange(0, 3).Draw(t, "writes") > 0 {
 					w.Since = parts[0].Value
 				}
 				must.Get(s.ImportRange(w, states[w.Height].root(), must.Get(peer.ExportRange(w)).Data))

@@ -115,7 +115,7 @@ func (t *Tree) Recall(root Hash, past Past) (reader *Reader, release func(), err
 		r.release()
 		return nil, nil, err
 	}
-	return &Reader{root: top, child: r.child, shards: t.shards}, r.release, nil
+	return &Reader{root: top, child: r.child, tree: t}, r.release, nil
 }
 
 // A recollection is as much of an earlier tree as has been read.

@@ -27,16 +27,16 @@ func (n *Node) IsLeaf() bool { return len(n.Key) > 0 }
 
 // A Reader reads and proves the keys of one state.
 type Reader struct {
-	root   Node
-	err    error // in reading that
-	child  func(parent *Node, side int) (Node, error)
-	shards *shelf // from which it reads pages, if it does
+	root  Node
+	err   error // in reading that
+	child func(parent *Node, side int) (Node, error)
+	tree  *Tree // in whose arena and pages its nodes lie, if they do
 }
 
 // Reader returns a reader of t, which is good until t is released.
 func (t *Tree) Reader() *Reader {
 	root, err := t.describe(t.root)
-	return &Reader{root: root, err: err, child: t.child, shards: t.shards}
+	return &Reader{root: root, err: err, child: t.child, tree: t}
 }
 
 func (t *Tree) child(parent *Node, side int) (Node, error) {
