@@ -4,6 +4,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 // withAStrainedNode returns a cluster whose last node takes so long for every call that its receipts are late.
@@ -74,6 +77,35 @@ func TestAStrainEndsOnlyOnceTheNodeIsAsQuickAsTheOthers(t *testing.T) {
 			if got := n.Status().Strained; got != stage.strained {
 				t.Errorf("with calls of %v, strained is %v", stage.call, got)
 			}
+		}
+	})
+}
+
+func TestHeightsLengthenOnlyWhileAStrainedNodeHasFallenBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, n := withAStrainedNode(t)
+		// Each height is ready to be cut 50 ms after the last, and has work.
+		each := func(heights int) time.Duration {
+			began := time.Now()
+			for range heights {
+				c.submit(touching("a"))
+				round := c.round(0)
+				round.Linger = time.Now().Add(125 * time.Millisecond)
+				c.announce(must.Get(format.ParseManifest(must.Get(c.nodes[0].Propose(t.Context(), round)))))
+				time.Sleep(50 * time.Millisecond)
+			}
+			return time.Since(began) / time.Duration(heights)
+		}
+		each(30)
+		if took := each(10); took < 120*time.Millisecond || took > 130*time.Millisecond {
+			t.Errorf("while it is behind, a height takes %v", took)
+		}
+		for _, p := range n.processes {
+			p.callTime.Store(0)
+		}
+		each(50)
+		if took := each(10); took > 60*time.Millisecond {
+			t.Errorf("once it is as quick as the others, a height takes %v", took)
 		}
 	})
 }
