@@ -33,10 +33,15 @@ func (k *key) VerifySignature(message, signature []byte) bool {
 	if !k.PubKey.VerifySignature(message, signature) {
 		return false
 	}
+	k.remember(message, signature)
+	return true
+}
+
+// remember takes a signature that is known to be good.
+func (k *key) remember(message, signature []byte) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.good = appendBounded(k.good, Signed{slices.Clone(message), slices.Clone(signature)}, remembered)
-	return true
 }
 
 func (k *key) remembers(message, signature []byte) bool {
