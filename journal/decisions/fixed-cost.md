@@ -1,7 +1,7 @@
 # What a validator costs before its first transaction
 
 **Problem.** Among 100, a validator of ee4f8228 used about 1.5 cores that did not grow with the rate. A machine that loses most of its time to other tenants has little more, so it falls behind.
-The goal was to halve that. **It has not been halved.** This entry says where it goes and what its floor is, so that the next attempt begins in the right place.
+The goal was to halve that. **It has not been halved.** The cost of a vote has been, nearly, but heights are now two and a half times as frequent. This entry says where it goes and what its floor is, so that the next attempt begins in the right place.
 
 The measured column is from a profile of three of 100 validators at 30,000 transactions a second, with seven heights a second. The floors are computed.
 
@@ -43,6 +43,22 @@ so the counts are sound and the cores are rough. Each cell is one run, with mess
 So the verdict above was wrong for short heights: bare TCP in Go is no floor, since it wakes the runtime's monitor thread as well. The floor of the packets is 3,960. Of what remains, a quarter is Go's scheduler and a fifth the kernel's sending, which on loopback includes the peer's receiving.
 The applications' sockets were left alone. The monitor also preempts goroutines, and an application may have no timer that would wake it for that.
 
+## The signatures of votes
+
+Votes now wait in a tray until they would complete a quorum, or for 20 ms, and share one equation. A quorum's last vote so costs its group's check, and no wait. Late precommits are now checked too, since every voter checked them one by one anyway once a block recorded them, and on its way to a vote.
+One inbox of 100 was pushed both votes of twenty heights, on a machine with a load of 400. These are ms of thread time a height, for 166 checks, in two runs.
+
+| One by one | Together: the library | AVX2 | IFMA |
+|---|---|---|---|
+| 12.3, 11.1 | 8.9, 8.0 | 8.3, 6.9 | **4.7, 5.0** |
+
+At twenty heights a second that is 0.23 cores before, and 0.10 after. The floor of 0.01 is far off: over half of what is left is the equation, whose fixed cost small groups do not spread, and a quarter is CometBFT's encoding of the signed bytes, which is made three times for each vote.
+Under 16 validators the groups would be too small, so the tray is not used.
+
+## The roll call
+
+Every validator called the coming proposers at every height. At twenty heights a second, each of those would answer 2,000 calls a second among 100. One that answers is now called every 100 ms at most, which halves that. This is counted, and not measured.
+
 ## Processors that have no core
 
 A node and its applications kept the processors that Go had given them at the start. They now follow the cores that they may use. With one core of four left, at 6,000 transactions a second, Go's scheduler took 0.034 and 0.043 cores in two runs before, and 0.024 and 0.025 after, of about 0.43 in all.
@@ -50,8 +66,10 @@ That is 3%. It does nothing for a machine whose host takes its time, since the c
 
 ## What is worth trying, largest first
 
-1. **Fewer calls for each height.** Each application is woken for its segment, its legs and its commit. The commit could ride on the next segment's call unless a read waits for it. Shorter heights multiply all of this row.
-2. **Check votes in groups,** with the vector verifier, and only until there is a quorum.
-3. **Write the batch log once for each sync,** from a buffer.
-4. **Compute the coming proposers once.** `findListeners` asks the engine about each validator in turn, 20 to 40 times a second. Among 16 validators at 600 transactions a second it was 3% of a validator.
-   Half of those questions were about the 16 spare slots, which are now skipped.
+1. **Fewer calls for each height.** Each application is woken for its segment, its legs and its commit.
+2. **Report results only when somebody needs them.** A height brings about 19 reports of 96 bytes from each validator, which at twenty heights a second is 3.8 MB a second each way: half of what 30,000 transactions take. A prevote says as much, unless work is left over or a copy is late.
+3. **Encode a vote's signed bytes once,** for 0.015 cores.
+4. **Write the batch log once for each sync,** from a buffer.
+5. **Compute the coming proposers once.** `findListeners` asks the engine about each validator in turn, 20 to 40 times a second.
+
+Votes still have no priority on the processor, nor on the wire beyond connections of their own.

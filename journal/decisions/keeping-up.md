@@ -96,3 +96,15 @@ It ends after 20 s, since a wrong one could otherwise keep the waits long for go
 
 **As first built, this shut the door of an idle network.** On a starved machine three empty heights in a row can each take longer than the last, and the rate that they showed was zero. Two tests with real processes then had a lone transaction refused for minutes.
 The bound now needs something to be waiting, is never below an eighth of the node's own speed, and also ends while no height comes.
+
+## Short heights
+
+With heights in flight and an interval of 50 ms, `trailing.json --rate 45000` collapsed again. While the starved validator was not needed, receipts were quicker than ever, but its copies fell 48 heights behind, since each height costs them the same calls. It then had to make up 2.6 s of work with a core that was nearly full.
+So a strained validator that has lately fallen behind now asks proposers to cut only every 125 ms.
+
+| Option | Verdict |
+|---|---|
+| Lengthen heights only when a quorum trails, as the depth does by itself | That comes too late, as this run shows. |
+| Lengthen them while anyone is strained | On paper. Among 100 machines some always are, and most of those keep up. |
+| Lengthen them while anyone trails | On paper. A validator that returns trails too, and the interval would flap with the lag. |
+| **While a strained validator has trailed within a minute** | Chosen. Its cost is that one bad machine, or one liar, takes the gain of short heights from all. |
