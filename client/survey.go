@@ -176,9 +176,11 @@ func (c *Client) sendProbes() {
 // Every read must be at least that new, so no endpoint can keep the client in the past for
 // longer than it takes to come to an honest one.
 func (c *Client) keepFresh() {
-	period := c.interval() * time.Duration(min(freshHeights, max(c.genesis.Window/8, 1)))
+	period := func() time.Duration {
+		return c.interval() * time.Duration(min(c.verifier.book.Heights(freshHeights), max(c.genesis.Window/8, 1)))
+	}
 	var order []int
-	for i := 0; wait.Sleep(c.life, period); i++ {
+	for i := 0; wait.Sleep(c.life, period()); i++ {
 		links := c.links()
 		if len(order) != len(links) {
 			order = c.chance.Perm(len(links)) // since faulty validators may be neighbours in the genesis

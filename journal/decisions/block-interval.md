@@ -63,3 +63,6 @@ That was a wrong guess: [probation.md](probation.md) has the causes, and the cre
 A height no longer waits for its build, and takes 130 to 140 ms. The default is 125 ms, just under that, so validators 80 ms apart go as fast
 as their votes, and nearer ones do not spend their CPU on tiny blocks. On 100 validators it gives a p99 of 510 ms for 44.8 µs a transaction,
 against 1,450 ms for 31.7 µs with one-second blocks. A lane's batch period now follows the number of validators, and hardly the interval.
+
+With [three heights in flight](tentative-heights.md) the default is 50 ms. A proposer that has nothing to order or settle waits until 125 ms have passed, so an idle chain stores no more than it did.
+The window stays a minute, which is now 1,200 heights. [The cost of a height](cost-of-a-height.md) has what twenty a second take.
