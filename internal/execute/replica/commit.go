@@ -136,7 +136,7 @@ func (d *driver) readUsage(ctx context.Context) error {
 // heights between are skipped. They cannot be read, so no copy that is late for another reason does so.
 type commitPace struct {
 	// overdue is by how much commits have outlasted their block intervals, less what others have saved.
-	// One commit adds an interval at most, so that a single pause counts for little.
+	// One commit adds an interval at most, or 125 ms if that is longer, so that a single pause counts for little.
 	overdue time.Duration
 	slow    bool
 }
@@ -151,6 +151,6 @@ func (p *commitPace) note(book *genesis.Book, took time.Duration, saved, lag for
 	}
 	interval := book.Interval()
 	most := time.Duration(book.MaxLag()) * interval
-	p.overdue = min(max(p.overdue+min(took-interval, interval), 0), most)
+	p.overdue = min(max(p.overdue+min(took-interval, time.Duration(book.Heights(2))*interval/2), 0), most)
 	p.slow = p.slow && p.overdue > 0 || p.overdue == most && lag > book.Genesis().PromisedHeights()
 }
