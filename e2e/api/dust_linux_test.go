@@ -32,7 +32,7 @@ func TestKeysThatOwnNothingCannotFillAValidatorsMemory(t *testing.T) {
 				c.transactions /= 10 // which still fills the state three times
 			}
 			n := NewNetwork(t, 1)
-			n.SetBlockInterval(genesis.DefaultBlockInterval)
+			n.SetBlockInterval(BriskInterval)
 			n.EditGenesis(func(g *genesis.Genesis) {
 				g.Applications = slices.Clone(g.Applications)
 				for i := range g.Applications {

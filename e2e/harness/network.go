@@ -30,6 +30,9 @@ import (
 
 const BlockInterval = 200 * time.Millisecond
 
+// BriskInterval is for tests under load. Their windows and limits are counts of such heights.
+const BriskInterval = 125 * time.Millisecond
+
 var (
 	Alice = testnet.Key("e2e", "alice") // funded at genesis
 	Payee = format.AddressOf(testnet.Key("e2e", "payee"))

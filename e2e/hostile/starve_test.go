@@ -28,8 +28,8 @@ import (
 //gate:race never
 func TestATraitorsRequestsCannotKeepARealNodeFromCatchingUp(t *testing.T) {
 	n := NewNetwork(t, 1, 1, 1, 1)
-	n.SetBlockInterval(genesis.DefaultBlockInterval)
-	n.SetWindow(genesis.DefaultWindow(genesis.DefaultBlockInterval))
+	n.SetBlockInterval(BriskInterval)
+	n.SetWindow(genesis.DefaultWindow(BriskInterval))
 	victim, other := n.Nodes[0], n.Nodes[1]
 	var txs []*format.Tx
 	const timely = 200 // Honest proposers order them before that, which leaves them verified in every log.
@@ -100,7 +100,7 @@ func TestATraitorsRequestsCannotKeepARealNodeFromCatchingUp(t *testing.T) {
 	Start(victim)
 	lag := func() int { return int(other.Status().GetHeight()) - int(victim.Status().GetHeight()) }
 	Await(t, "the victim's API", func() bool { return victim.Status() != nil })
-	const limit = uint64(90 * time.Second / genesis.DefaultBlockInterval)
+	const limit = uint64(90 * time.Second / BriskInterval)
 	returned, first := other.Status().GetHeight(), lag()
 	Await(t, "the victim's vote", func() bool { return victim.Status().GetVoting() || other.Status().GetHeight() > returned+limit })
 	if !victim.Status().GetVoting() {

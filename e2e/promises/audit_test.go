@@ -90,7 +90,7 @@ type audit struct {
 func startAudit(t *testing.T) *audit {
 	n := NewNetworkOf(t, []genesis.Application{{Name: tallies[0]}, {Name: tallies[1]}}, 1, 1, 1, 1, 0)
 	changed := *n.Genesis
-	changed.BlockInterval, n.Genesis = genesis.Duration{Duration: genesis.DefaultBlockInterval}, &changed
+	changed.BlockInterval, n.Genesis = genesis.Duration{Duration: BriskInterval}, &changed
 	n.SetWindow(auditWindow)
 	a := &audit{Network: n, gate: filepath.Join(t.TempDir(), "gate")}
 	Check(t, os.WriteFile(a.gate, nil, 0o600))

@@ -62,7 +62,7 @@ func TestChangesUnderLoadLoseNoTransaction(t *testing.T) {
 		t.Skip("it needs -long")
 	}
 	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), slices.Repeat([]int64{1}, 7)...)
-	c := conveneAt(n, genesis.DefaultBlockInterval)
+	c := conveneAt(n, BriskInterval)
 	var p tape
 	var load sync.WaitGroup
 	sending, stop := context.WithCancel(t.Context())

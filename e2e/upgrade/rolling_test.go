@@ -76,7 +76,7 @@ func TestANetworkRollsToALaterReleaseUnderLoad(t *testing.T) {
 	for _, v := range n.Nodes {
 		v.Program = *rollFrom
 	}
-	c := conveneAt(n, genesis.DefaultBlockInterval)
+	c := conveneAt(n, BriskInterval)
 	var p tape
 	stop := keepLoading(c, &p, rate.Limit(*rollingRate))
 	defer stop()
