@@ -39,6 +39,6 @@ The very first run of each benchmark was slow in every stage, so the machine was
 
 - **Tables of IDs in place of maps** ([the patch](flat-calls-id-tables.patch)). Ordering and applying each put every ID into a Go map on one goroutine, and we expected 0.15 µs from asking for the slots ahead.
   Ordering stayed at 0.22, and applying went from 0.29 to 0.25. The flood was slower in all three runs, perhaps since each height then touches some megabytes of fresh memory.
-- **Writing a record's numbers without a loop** ([the patch](flat-calls-numbers.patch)). The profile has 0.24 µs there, and no run showed a gain.
+- **Writing a record's numbers without a loop.** The profile has 0.24 µs there, and no run showed a gain. It was taken [later](cost-of-a-height.md), when the exchange's segment had become the longest.
 - **More threads for an application.** Eight gained nothing over four, probably since the exchange's segment is now as long as the ledger's.
 - **Later saves** gain about 0.6 µs under a flood. But a save holds its writes in memory, so the ledger could take 2 GiB beyond its `state_memory_mib`. A cheaper save is the better cure.
