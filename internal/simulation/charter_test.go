@@ -64,6 +64,10 @@ func (c *clients) govern() {
 			for _, v := range scaled(c.genesis, now.affairs.nextScale()) {
 				motion = append(motion, nodeLeg("validator", format.Text(v.Name), format.Text("power"), format.Uint(uint64(v.Power))))
 			}
+		case turn%2 == 1 && now.hasFormat3(now.height) && laterFormatOf(c.seed) >= genesis.Format4:
+			interval := c.genesis.BlockInterval.Duration * time.Duration(1+2*((c.seed+now.affairs.motions/4)%2)) / 2
+			motion = []format.Leg{nodeLeg("set", format.Text("block_interval"), format.Uint(uint64(max(interval, genesis.MinBlockInterval)/ms)))}
+			c.count("ballots on the block interval")
 		case turn%2 == 1:
 			motion = []format.Leg{nodeLeg("set", format.Text("max_rows"), format.Uint(100))}
 		}
@@ -251,7 +255,7 @@ func (s *serial) runNodeLeg(tx *format.Tx, leg int) (code string) {
 		return format.CodeBacklog
 	case method == "set" && call.Args[0].Data == "window":
 		return format.CodeUnsupported
-	case method != "vote" && s.passes(slot, method):
+	case method != "vote" && s.passes(slot, motionOf(call)):
 		if a.motions++; method == "grant" {
 			a.credit[call.Args[0].Address()] += call.Args[2].Uint
 		} else {
@@ -259,6 +263,14 @@ func (s *serial) runNodeLeg(tx *format.Tx, leg int) (code string) {
 		}
 	}
 	return ""
+}
+
+// motionOf tells apart the motions that can share a number. Which setting is proposed may change with the format.
+func motionOf(call format.Call) string {
+	if call.Method == "set" {
+		return "set " + call.Args[0].Data
+	}
+	return call.Method
 }
 
 // amend runs a motion that changes the charter.

@@ -97,6 +97,7 @@ var scaleEdits = []edit{
 	constant("internal/execute/replica/state.go", "checkpointHeights", "3"),
 	constant("genesis/interval.go", "leastReadHeights", "4"),
 	constant("genesis/interval.go", "leastReadTime", "time.Duration(0)"),
+	constant("genesis/interval.go", "leastWindowTime", "time.Duration(0)"),
 	constant("internal/execute/replica/session.go", "sealApartItems", "3"),
 	constant("internal/execute/decided.go", "maxHeldBlocks", "8"),
 	constant("internal/execute/schedule/overruns.go", "busyBundles", "2"),
