@@ -32,20 +32,27 @@ func buildNextRelease(t *testing.T) string {
 		Edit{File: "internal/mesh/version.go", Old: "NewestVersion Version = ", New: "NewestVersion Version = 1 + "})
 }
 
+// senderRate is what one goroutine signs and sends in a second, with time to spare.
+const senderRate = 10_000
+
 // keepLoading sends so many payments a second, until stop is called.
 func keepLoading(c *council, p *tape, perSecond rate.Limit) (stop func()) {
 	var load sync.WaitGroup
 	sending, cancel := context.WithCancel(c.T.Context())
-	load.Go(func() {
-		for pace := rate.NewLimiter(perSecond, 1+int(perSecond/100)); pace.Wait(sending) == nil; {
-			sent := time.Now()
-			load.Add(1)
-			c.Client.Start(c.T.Context(), client.Submission{
-				Sign: func() (*format.Tx, error) { return c.Client.Sign(Tip()) },
-				Done: func(receipt *client.Receipt, err error) { p.note(sent, receipt, err); load.Done() },
-			})
-		}
-	})
+	senders := 1 + int(perSecond/senderRate)
+	each := perSecond / rate.Limit(senders)
+	for range senders {
+		load.Go(func() {
+			for pace := rate.NewLimiter(each, 1+int(each/100)); pace.Wait(sending) == nil; {
+				sent := time.Now()
+				load.Add(1)
+				c.Client.Start(c.T.Context(), client.Submission{
+					Sign: func() (*format.Tx, error) { return c.Client.Sign(Tip()) },
+					Done: func(receipt *client.Receipt, err error) { p.note(sent, receipt, err); load.Done() },
+				})
+			}
+		})
+	}
 	return sync.OnceFunc(func() { cancel(); load.Wait() })
 }
 
@@ -78,7 +85,7 @@ func TestANetworkRollsToALaterReleaseUnderLoad(t *testing.T) {
 	}
 	c := conveneAt(n, BriskInterval)
 	var p tape
-	stop := keepLoading(c, &p, rate.Limit(*rollingRate))
+	stop, began, answered := keepLoading(c, &p, rate.Limit(*rollingRate)), time.Now(), 0
 	defer stop()
 	phase := func(name string) {
 		from := c.Client.Height()
@@ -86,6 +93,7 @@ func TestANetworkRollsToALaterReleaseUnderLoad(t *testing.T) {
 		if gap := p.longestGap(); gap > time.Second {
 			t.Errorf("%s: no receipt came for %v", name, gap)
 		}
+		answered += p.count()
 		p.report(t, name)
 	}
 	replace := func(v *Node, program string) {
@@ -142,6 +150,7 @@ func TestANetworkRollsToALaterReleaseUnderLoad(t *testing.T) {
 	c.awaitStart(charter)
 	AwaitReady(n.Nodes...)
 	phase("format")
+	t.Logf("%.0f receipts a second", float64(answered)/time.Since(began).Seconds())
 	stop()
 	if p.failed > 0 || warns(n.Nodes[0], "earlier release") {
 		t.Errorf("%d payments did not apply, and the warnings are %q", p.failed, n.Nodes[0].Status().GetWarnings())
