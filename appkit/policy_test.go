@@ -73,3 +73,23 @@ func TestPostingsRunInParallelUnderAPolicy(t *testing.T) {
 		t.Errorf("%d singles ran in turn, and only the %d that are barred should have", serial.Load(), barred)
 	}
 }
+
+func TestAnOrderOfJoinedLegsBindsThePostingsAfterIt(t *testing.T) {
+	h, _ := openMint(t)
+	const count, ordered = 4 * workerSingles, 1000
+	pause := format.Draft{Expiry: 1, Legs: []format.Leg{{App: "tally", Call: format.EncodeCall("pause", format.Text(gold))}, {App: "tally", Call: format.EncodeCall("heed")}}}
+	singles := protocol.NewSingles(count)
+	for i := range count {
+		if i == ordered {
+			singles.AddTx(noError(pause.Blank(Address{9})))
+		} else {
+			singles.Add(Address{1}, nil, format.EncodeCall("pay"))
+		}
+	}
+	response := noError(h.Execute(t.Context(), protocol.ExecuteRequest{Parent: noError(h.Info(t.Context())).Version, Rules: 1, Singles: singles}))
+	for i, result := range response.All() {
+		if (result.Code == CodeBarred) != (i > ordered) || i <= ordered && result.Code != "" {
+			t.Fatalf("single %d gives %q %s", i, result.Code, result.Reason)
+		}
+	}
+}

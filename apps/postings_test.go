@@ -27,3 +27,18 @@ func TestPostingsKnowEveryMethodOfTheLedger(t *testing.T) {
 		t.Error("a transfer without arguments has postings")
 	}
 }
+
+func TestThePursesOfAJoinedClawbackHoldWhatWasSeized(t *testing.T) {
+	leg := func(method string, args ...format.Value) format.Leg {
+		return format.Leg{App: ledger.App.Name, Call: format.EncodeCall(method, args...)}
+	}
+	usd, owner := format.Text("USD"), format.Address{1}.Value()
+	purses := ledger.Purses([]format.Leg{
+		leg("warrant", usd), leg("seize", owner, usd, format.Uint(6)), leg("withdraw", usd, format.Uint(1)), leg("deposit", owner, usd, format.Text("all")), leg("heed"),
+	})
+	for i, want := range []uint64{0, 6, 7, 0, 0} {
+		if got := purses[i].Amount("USD"); got != want {
+			t.Errorf("leg %d leaves %d, want %d", i, got, want)
+		}
+	}
+}

@@ -95,6 +95,9 @@ func Purses(legs []format.Leg) []format.Purse {
 		case call.Method == "withdraw" && len(call.Args) == 2:
 			name := call.Args[0].Data
 			purse = purse.WithAmount(name, purse.Amount(name)+call.Args[1].Uint)
+		case call.Method == "seize" && len(call.Args) == 3:
+			name := call.Args[1].Data
+			purse = purse.WithAmount(name, purse.Amount(name)+call.Args[2].Uint)
 		case call.Method == "deposit" && len(call.Args) == 3 && call.Args[2].Kind == format.KindUint:
 			name := call.Args[1].Data
 			purse = purse.WithAmount(name, purse.Amount(name)-call.Args[2].Uint)

@@ -34,6 +34,8 @@ A leg that is barred is rejected only once its method has succeeded. So `Give` n
 A frozen holder could borrow euros against its dollars and walk away, so drawing on a market moves the collateral. It could release an escrow to an accomplice, so collecting moves the payer's money. A route through a paused asset moves that too.
 A frozen borrower cannot be liquidated in that asset, except under the issuer's warrant.
 
+Others may still trade against a pool in which a frozen holder has shares. The exchange could unwind those when it heeds the freeze, but a holder with shares of enough pools would then make that leg too costly to run.
+
 ## New currencies
 
 The node counted only the genesis's assets, and those named after their application, so a new currency would have been `ledger-JPY`. Under format 4 a name without a hyphen belongs to the first application that lists an asset.
