@@ -54,7 +54,11 @@ func FuzzReplies(f *testing.F) {
 		_, _ = r.terms(decode[apiv1.GetLinksResponse](b))
 		_, _ = r.trace(decode[apiv1.DryRunResponse](b))
 		_, _ = r.answer(query, format.Part(0), decode[apiv1.QueryResponse](b))
-		_ = c.handle(&session{link: c.links()[0], unanswered: make([]sending, 1)}, decode[apiv1.SubmitStreamResponse](b))
+		s := &session{link: c.links()[0], unanswered: make([]sending, 1)}
+		d, err := c.unpack(s, decode[apiv1.SubmitStreamResponse](b))
+		if c.settleAll(s, d.receipts); err == nil {
+			_ = c.handle(s, d.reply)
+		}
 		if c.Height() > height {
 			t.Fatalf("height %d counts as verified", c.Height())
 		}

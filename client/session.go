@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,7 +71,7 @@ type session struct {
 	unanswered []sending
 	answered   uint64
 
-	// These are the reader's alone.
+	// These belong to [Client.receive].
 	certificates [streamCertificates]*Certificate
 	settlements  uint64
 	decoder      format.ReceiptDecoder
@@ -189,8 +190,37 @@ func (s *session) nextBatch() (batch [][]byte, more bool) {
 	return batch, len(s.queue) > 0
 }
 
-// read handles replies until the stream fails or one does not verify.
+// A delivery is a reply with its verified receipts. It lacks the reply if the receipt after those has not verified.
+type delivery struct {
+	receipts []*Receipt
+	reply    *apiv1.SubmitStreamResponse
+}
+
+// read handles replies until the stream fails or one does not verify. Verifying receipts and ending
+// their flights take about as long as each other, so each has a goroutine, and a busy stream two cores.
 func (c *Client) read(s *session, stream *submitStream) error {
+	var (
+		deliveries = make(chan delivery)
+		handler    sync.WaitGroup
+		refuted    error
+	)
+	handler.Go(func() {
+		for d := range deliveries {
+			if c.settleAll(s, d.receipts); d.reply == nil || refuted != nil {
+				continue
+			}
+			if refuted = c.handle(s, d.reply); refuted != nil {
+				s.end()
+			}
+		}
+	})
+	err := c.receive(s, stream, deliveries)
+	close(deliveries)
+	handler.Wait()
+	return cmp.Or(refuted, err)
+}
+
+func (c *Client) receive(s *session, stream *submitStream, deliveries chan<- delivery) error {
 	for {
 		reply, err := stream.Receive()
 		if errors.Is(err, io.EOF) {
@@ -204,18 +234,35 @@ func (c *Client) read(s *session, stream *submitStream) error {
 			}
 			return err
 		}
-		if err := c.handle(s, reply); err != nil {
+		d, err := c.unpack(s, reply)
+		if deliveries <- d; err != nil {
 			return err
 		}
 	}
 }
 
-func (c *Client) handle(s *session, reply *apiv1.SubmitStreamResponse) error {
+func (c *Client) unpack(s *session, reply *apiv1.SubmitStreamResponse) (d delivery, err error) {
 	for _, settlement := range reply.GetSettlements() {
-		if err := c.handleSettlement(s, settlement); err != nil {
-			return err
+		if d.receipts, err = c.appendVerified(d.receipts, s, settlement); err != nil {
+			return d, err
 		}
 	}
+	d.reply = reply
+	return d, nil
+}
+
+func (c *Client) settleAll(s *session, receipts []*Receipt) {
+	for _, receipt := range receipts {
+		g := c.begin(receipt.ID)
+		for f := g.shard.flights[receipt.ID]; f != nil; f = f.twin {
+			g.settle(f, s.link.index, receipt)
+		}
+		g.end()
+	}
+}
+
+// handle takes all of a reply but its receipts.
+func (c *Client) handle(s *session, reply *apiv1.SubmitStreamResponse) error {
 	for _, refusal := range reply.GetRefusals() {
 		reason := refusalError(refusal.GetError())
 		for _, ordinal := range refusal.GetOrdinals() {
@@ -251,18 +298,19 @@ func (c *Client) handle(s *session, reply *apiv1.SubmitStreamResponse) error {
 	)
 }
 
-func (c *Client) handleSettlement(s *session, settlement *apiv1.Settlement) error {
+// appendVerified appends a settlement's receipts, as far as they verify.
+func (c *Client) appendVerified(receipts []*Receipt, s *session, settlement *apiv1.Settlement) ([]*Receipt, error) {
 	// Each has a receipt, and each sending at most one. Without this bound a liar could
 	// replay old certificates for ever, and every other stream would queue behind them.
 	if s.settlements++; s.settlements > s.sent() {
-		return unverifiable("more settlements than transactions")
+		return receipts, unverifiable("more settlements than transactions")
 	}
 	height := format.Height(settlement.GetHeight())
 	slot := &s.certificates[height%streamCertificates]
 	if *slot == nil || (*slot).Manifest.Height != height {
 		certificate, err := c.verifier.Certificate(height, settlement.GetCertificate())
 		if err != nil {
-			return err
+			return receipts, err
 		}
 		*slot = certificate
 	}
@@ -274,11 +322,11 @@ func (c *Client) handleSettlement(s *session, settlement *apiv1.Settlement) erro
 		}
 		parsed, err := s.decoder.Parse(encoded, shared)
 		if err != nil {
-			return unverifiable("receipt: %w", err)
+			return receipts, unverifiable("receipt: %w", err)
 		}
 		receipt, err := c.verifier.receipt(*slot, parsed, &s.trail)
 		if err != nil {
-			return err
+			return receipts, err
 		}
 		if receipt.HasOutputs() { // They come last, or the path's check would hash them again.
 			var own []byte
@@ -286,16 +334,12 @@ func (c *Client) handleSettlement(s *session, settlement *apiv1.Settlement) erro
 				own, outputs = outputs[0], outputs[1:]
 			}
 			if err := receipt.Attach(own); err != nil {
-				return unverifiable("receipt: %w", err)
+				return receipts, unverifiable("receipt: %w", err)
 			}
 		}
-		g := c.begin(receipt.ID)
-		for f := g.shard.flights[receipt.ID]; f != nil; f = f.twin {
-			g.settle(f, s.link.index, receipt)
-		}
-		g.end()
+		receipts = append(receipts, receipt)
 	}
-	return nil
+	return receipts, nil
 }
 
 // eachFlight visits the flights of the IDs in a reply.
