@@ -133,12 +133,12 @@ func (s *Server) awaitApplication(ctx context.Context, part format.Part, least f
 func (s *Server) queryNewest(ctx context.Context, part format.Part, question protocol.QueryRequest) (format.Height, protocol.QueryResponse, error) {
 	waiting, cancel := context.WithTimeout(ctx, maxFollowWait)
 	defer cancel()
-	for followed := 0; ; followed++ {
+	for followed := format.Height(0); ; followed++ {
 		answer, err := s.query(ctx, part, question, false)
 		if !errors.Is(err, protocol.ErrHeightNotKept) {
 			return question.Height, answer, err
 		}
-		if followed == maxFollowHeights {
+		if followed >= s.history.Book().Heights(maxFollowHeights) {
 			return 0, answer, errUnavailable
 		}
 		callOf(ctx).endPreparing() // Others may have its turn while it waits.

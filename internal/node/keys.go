@@ -55,7 +55,7 @@ func (n *node) followKeys(ctx context.Context) (err error) {
 			told = true
 			n.log.Warn("the charter has removed this validator, or replaced its keys: stop this node once the others have gone on, and destroy its keys")
 		}
-		n.steppingOut.Store(taken == nil && stepsOut(n.book.Newest(), n.book.Now(), slot, n.book.Reached()))
+		n.steppingOut.Store(taken == nil && stepsOut(n.book.Newest(), n.book.Now(), slot, n.book.Reached(), n.book.Heights(drainHeights)))
 		select {
 		case <-changed:
 		case <-tick:

@@ -63,9 +63,9 @@ func (n *node) noteSection(name string, file config.Config) {
 
 // stepsOut reports whether a slot's validator should take no new work once a height is decided, unless it holds
 // its next keys: whether its keys are about to retire, and others will surely stay that clients can turn to.
-func stepsOut(c *genesis.Charter, roster genesis.Roster, slot int, decided format.Height) bool {
+func stepsOut(c *genesis.Charter, roster genesis.Roster, slot int, decided, drain format.Height) bool {
 	goes := func(other int) bool {
-		return decided+drainHeights >= c.Start-1 && other < len(c.Roster) && c.Roster[other].NodeKey != roster[other].NodeKey
+		return decided+drain >= c.Start-1 && other < len(c.Roster) && c.Roster[other].NodeKey != roster[other].NodeKey
 	}
 	return slot >= 0 && goes(slot) && roster.Sum(func(other int) bool { return !goes(other) }) >= roster.Blocking()
 }

@@ -26,7 +26,7 @@ func TestAValidatorStepsOutForNewKeysOnlyIfOthersStay(t *testing.T) {
 		for slot := range rotated {
 			c.Roster[slot].NodeKey = format.Address{byte(slot + 1)}
 		}
-		if stepsOut(c, roster, 0, c.Start-2) != want || stepsOut(c, roster, 0, c.Start-2-drainHeights) {
+		if stepsOut(c, roster, 0, c.Start-2, drainHeights) != want || stepsOut(c, roster, 0, c.Start-2-drainHeights, drainHeights) {
 			t.Errorf("with %d of 4 rotated", rotated)
 		}
 	}

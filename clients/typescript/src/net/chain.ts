@@ -19,6 +19,7 @@ export const callMs = 10_000;
 /** How long a sync waits for more answers, if a faulty third could keep it from having enough. */
 export const patienceMs = 3000;
 const pollIntervals = 8;
+const leastPollMs = 1000;
 const pollMs = 500;
 /** A charter can have megabytes, so a call for links goes on for as long as this much comes in each `callMs`. */
 const leastLinkBytes = 64 << 10;
@@ -285,7 +286,7 @@ export class Chain {
   }
 
   get #pollDue(): boolean {
-    return Math.abs(Date.now() - this.#polledAt) > pollIntervals * this.intervalMs;
+    return Math.abs(Date.now() - this.#polledAt) > Math.max(pollIntervals * this.intervalMs, leastPollMs);
   }
 
   /** Syncs if the client has not for half a window, and otherwise asks one more node now and then, so that none can keep it in the past. */
