@@ -19,7 +19,7 @@ type mishearer struct {
 
 	armed    atomic.Bool
 	sender   atomic.Pointer[mesh.Peer] // of the lost transcript
-	accepted sync.Map                  // by height
+	accepted sync.Map                  // by height: when
 }
 
 func (m *mishearer) WrapNetwork(real mesh.Network) mesh.Network { return mishearingNetwork{real, m} }
@@ -56,7 +56,7 @@ type watchedChain struct {
 func (c watchedChain) Verify(ctx context.Context, round Round, manifest []byte) bool {
 	valid := c.Chain.Verify(ctx, round, manifest)
 	if valid {
-		c.accepted.Store(round.Height, true)
+		c.accepted.Store(round.Height, time.Now())
 	}
 	return valid
 }
@@ -86,14 +86,23 @@ func TestAValidatorThatMissesOneTranscriptGoesOnVoting(t *testing.T) {
 				if m.sender.Load() == nil {
 					t.Fatal("the script has failed: no transcript was lost")
 				}
-				var missed []format.Height
-				for height := first; height < first+20; height++ {
-					if _, ok := m.accepted.Load(height); !ok {
+				var (
+					missed []format.Height
+					votes  []time.Time
+					pause  time.Duration
+				)
+				for height := first - 1; height < first+20; height++ {
+					if at, ok := m.accepted.Load(height); ok {
+						votes = append(votes, at.(time.Time))
+						pause = max(pause, votes[len(votes)-1].Sub(votes[max(len(votes)-2, 0)]))
+					} else {
 						missed = append(missed, height)
 					}
 				}
-				// The others may decide that height before the transcript has been fetched. A silent sender takes two block intervals to give up on.
-				if t.Logf("it had no vote for heights %v", missed); len(missed) > 2 || len(missed) > 1 && !silent {
+				// The others may decide that one height before the transcript has been fetched. Giving up on a silent
+				// sender takes over two block intervals, so the next may be decided just as this validator is ready for it.
+				t.Logf("it had no vote for heights %v, and for %v", missed, pause)
+				if pause > 420*time.Millisecond || len(missed) > 2 || len(missed) > 1 && !silent {
 					t.Fail()
 				}
 			})
