@@ -9,6 +9,7 @@ A bank's payment is often three legs in the ledger. As a bundle it took a pass o
 A payment whose legs all call one application is one item of that application's segment. The application passes the purse on. The kit rehearses all its legs, so such a payment runs as postings on all cores, like a transfer.
 
 - **Only payments are joined:** those with an idempotency key, or with a reference and no times. Other transactions of several legs have always expired while their application hangs, and programs may rely on that.
+- **A reference with times stays a bundle.** Its signers are promised that nothing runs after `not_after`, and a queued single cannot be ended. A key's deadline binds the time of ordering instead.
 - **The charter says which applications join,** since a program that does not know of it would start each leg from an empty purse.
 - **The price is that of the bundle,** so no client's estimate changes.
 

@@ -19,6 +19,10 @@ An account needs a row for references, replaced keys or credit. Each row had a t
 | A page hashed as its bytes | The first version. A proof then showed up to seven other accounts' rows to a member with a scope. |
 | No sieves | The first version. At 50,000 payments a second with 61,000 rows, looking up each signer's lock in the tree took 1.4 s of a 10 s profile, nearly 3 µs a payment. |
 
+## Measured
+
+`BenchmarkManyRows -rows 10000000`, once, on four cores of a machine with a load of over 100: a row takes 109 bytes of memory and 99 of log. Rebuilding the tree took 50 s, and ordering 4,000 references of as many accounts 132 ms. No network of processes has run with that many rows.
+
 ## Limits
 
 Everything is in memory, and a start reads the whole log. The sieves have a million bits each, so beyond that many rows most lookups reach the tree.

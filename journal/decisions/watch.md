@@ -26,4 +26,4 @@ On top of that, each entry that was a bundle had the node parse its height's who
 
 ## What is not built
 
-The indexer reads whole megablocks, which are pushed too, and so has no use for a watch until it can keep only some accounts. A watch cannot change its accounts: begin another from the next height.
+An index of everything reads whole megablocks, which are pushed too. Only `index --account` uses a watch. A watch cannot change its accounts: begin another from the next height.
