@@ -129,14 +129,21 @@ func (c *Client) gatherSeals(t Transaction, sign signing) (d format.Draft, _ for
 			d.Seals = append(d.Seals, seal)
 		}
 	}
-	for _, signer := range t.Cosigners {
-		if _, err := cosign(&d, sender.Key, signer, sign); err != nil {
-			return d, sender.Key, err
-		}
-	}
 	d.Sections = d.WithKey(sender.Public)
-	for _, seal := range d.Seals {
-		d.Sections = d.WithKey(seal.Public)
+	given, passes := len(d.Seals), []signing{sign}
+	if !d.HasTimes() {
+		passes = []signing{signBlank, sign} // The seals cover the keys, so those must be known first.
+	}
+	for _, sign := range passes {
+		d.Seals = d.Seals[:given]
+		for _, signer := range t.Cosigners {
+			if _, err := cosign(&d, sender.Key, signer, sign); err != nil {
+				return d, sender.Key, err
+			}
+		}
+		for _, seal := range d.Seals {
+			d.Sections = d.WithKey(seal.Public)
+		}
 	}
 	return d, sender.Key, nil
 }

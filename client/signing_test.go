@@ -92,3 +92,23 @@ func FuzzAProposalThatParsesHasOnlyTrueSeals(f *testing.F) {
 		}
 	})
 }
+
+func TestKeysOfOtherKindsSealWithTimesAndWithout(t *testing.T) {
+	c := must.Get(client.New(client.Config{Genesis: apitest.NewChain(t, 1).Genesis, Endpoints: []client.Endpoint{{URL: "http://127.0.0.1:0"}}}))
+	defer c.Close()
+	var signers []crypto.Signer
+	var addresses []format.Address
+	for range 4 {
+		key := must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+		signers, addresses = append(signers, key), append(addresses, must.Get(client.AddressOf(key)))
+	}
+	for notAfter := range int64(2) {
+		tx := deal()
+		tx.Act(must.Get(format.NewPolicy(2, addresses[:3]...)).Party(), apitest.Write("c", "3"))
+		tx.Signer, tx.NotAfter = signers[3], notAfter
+		tx.Cosigners = append(signers[:3:3], newModule(1), newModule(2), newModule(4))
+		if signed := must.Get(c.Sign(tx)); !signed.Verify() || len(signed.Sections().Keys) != 3 {
+			t.Errorf("with not_after %d it verifies: %t, and lists %d keys", notAfter, signed.Verify(), len(signed.Sections().Keys))
+		}
+	}
+}

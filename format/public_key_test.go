@@ -3,6 +3,7 @@ package format_test
 import (
 	"bytes"
 	"crypto/ecdsa"
+	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
 	"encoding/base64"
@@ -74,6 +75,22 @@ func TestKeysOfEveryKindSendAndSealAndNoByteCanChange(t *testing.T) {
 			if other, err := format.ParseTx(changed); err == nil && other.Verify() {
 				t.Errorf("%s: byte %d of %d can change", kind, at, len(changed))
 			}
+		}
+	}
+}
+
+// Only its ID keeps a transaction without a reference or an idempotency key from running twice.
+func TestASealWithoutTimesServesOneIDWhateverKeysTheSenderLists(t *testing.T) {
+	payer, sponsor := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, 32)), ed25519.NewKeyFromSeed(bytes.Repeat([]byte{2}, 32))
+	d := format.Draft{Expiry: 1, Legs: []format.Leg{{App: "a"}}, Sections: format.Sections{Actors: []uint8{0}}}
+	d.Parties = []format.Party{format.OneKey(format.AddressOf(payer)).Party()}
+	for listed := range 3 {
+		d.Seals = []format.Seal{d.Seal(0, format.AddressOf(sponsor), payer)}
+		if !must.Get(d.Sign(sponsor)).Verify() {
+			t.Errorf("a seal over %d keys is wrong", listed)
+		}
+		if d.Sections = d.WithKey(&newOtherKey(format.P256).PublicKey); must.Get(d.Sign(sponsor)).Verify() {
+			t.Errorf("a seal over %d keys serves another ID", listed)
 		}
 	}
 }

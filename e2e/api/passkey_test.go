@@ -15,7 +15,7 @@ import (
 	"tidewater.example/megablock/internal/node/config"
 )
 
-// wallet has a passkey pay alone, and then seal a file with keys of the other curves. One of those sends it.
+// wallet has a passkey pay alone, and then seal a file with keys of the other curves. One of those sends it. Then all three seal without times.
 const wallet = `<!doctype html><button>Pay</button><output></output><script type="module">
 import {Client, EcdsaKey, Key, Passkey, Policy, Proposal, actingFor, leg, parseGenesis} from "./client.js";
 const genesis = parseGenesis(%q), client = new Client({genesis}), alice = new Key("%x");
@@ -24,13 +24,14 @@ async function run() {
   const passkey = Passkey.parse(String(await Passkey.create({user: "bob"})));
   const others = ["p256", "secp256k1"].map(kind => new EcdsaKey(kind, new Uint8Array(32).fill(7)));
   const joint = new Policy(3, [passkey, ...others].map(key => key.address));
-  await client.submit({key: alice, legs: [pay(passkey.address), pay(joint.lock)]});
+  await client.submit({key: alice, legs: [pay(passkey.address), pay(joint.lock), pay(joint.lock)]});
   const file = Proposal.create(genesis, {legs: [actingFor(joint)(pay(alice.address))], once: once("file")});
   for (const key of [passkey, ...others]) await file.sign(key);
   const alone = {key: passkey, legs: [pay(alice.address)], reference: 1n}, price = await client.price(alone);
   const receipt = await client.submit(alone);
   const sent = await client.pay({key: others[1], proposal: Proposal.parse(JSON.stringify(file))});
-  return [receipt.outcome.status, price === await client.charge(receipt, alone), sent.state, "done"].join(" ");
+  const sponsored = await client.submit({key: alice, cosigners: [passkey, ...others], legs: [actingFor(joint)(pay(alice.address))]});
+  return [sponsored.outcome.status, receipt.outcome.status, price === await client.charge(receipt, alone), sent.state, "done"].join(" ");
 }
 document.querySelector("button").onclick = () => run().catch(error => error + " done").then(text => document.querySelector("output").append(text));
 document.querySelector("button").append(" now");
@@ -63,7 +64,7 @@ func TestAPasskeyPaysAndSealsInABrowser(t *testing.T) {
 	}}))
 	p.click("button")
 	p.see("output", "done")
-	if got := p.evaluate(`document.querySelector("output").textContent`); got != "applied true paid done" {
+	if got := p.evaluate(`document.querySelector("output").textContent`); got != "applied applied true paid done" {
 		t.Error(got)
 	}
 }

@@ -7,7 +7,7 @@ Only Ed25519 could sign. Many hardware modules and cloud services lack it, and a
 ## What was built
 
 - **A key of ECDSA goes by its hash,** so addresses, policies and locks did not change. The transaction lists the keys that sign it in a signed section, and its price follows from that section alone.
-- **No seal covers that section.** Whoever seals a file does not know who else will, or who will send it.
+- **The seals of a file do not cover that section.** Whoever seals one does not know who else will, or who will send it. Seals without times [must cover it](../bugs/lanes/one-seal-paid-many-times.md).
 - **A nonce makes the hash a point of Ed25519's prime order.** The clients refuse any other member of a policy, since it is most likely mistyped. With the nonce that guard needed no exception. Nobody knows the logarithm of such a point.
 - **Only the lower s is valid,** and a passkey's client data is compared as bytes, which WebAuthn allows. Its site is not checked: the authenticator binds a key to one.
 - **The command signs through any program.** `pkcs11-tool` and `openssl pkeyutl` already have the interface that it needs.

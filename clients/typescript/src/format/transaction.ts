@@ -108,7 +108,7 @@ export interface Body {
   growth?: bigint;
   /** The idempotency key, whose deadline is `notAfter`, and for how many more than ten minutes after that it is remembered. */
   once?: { key: Uint8Array; keepMinutes: number };
-  /** Those of the sender and of the seals that are not of Ed25519, by rising encoding. No seal covers them. */
+  /** Those of the sender and of the seals that are not of Ed25519, by rising encoding. Seals cover them unless there are times. */
   keys?: PublicKey[];
 }
 
@@ -217,7 +217,7 @@ export const unsent = (body: Body): Body => ({ ...body, sender: new Address(zero
 
 /** The message that a key signs for a party. */
 export const sealed = (body: Body, account: Address): Uint8Array =>
-  new Writer().raw(tag("P")).raw(account.bytes).raw(hash(encodeBody(body.times ? unsent(body) : { ...body, keys: undefined }))).done();
+  new Writer().raw(tag("P")).raw(account.bytes).raw(hash(encodeBody(body.times ? unsent(body) : body))).done();
 
 /** Joins a body, whose encoding is `signed`, to its signatures. */
 export function assemble(body: Body, signed: Uint8Array, seals: Seal[], path: Path, signature: Uint8Array): SignedTransaction {

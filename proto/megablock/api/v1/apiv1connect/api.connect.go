@@ -10,13 +10,11 @@
 package apiv1connect
 
 import (
+	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
 	http "net/http"
 	strings "strings"
-
-	connect "connectrpc.com/connect"
-
 	v1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
