@@ -62,9 +62,9 @@ type Options struct {
 	Reads time.Duration
 	// Archive keeps every height readable, on disk.
 	//
-	// It is off by default for its cost: saving a height of 40,000 writes took 1,468 ms of CPU against 31.
+	// It is off by default for its cost: the disk grows for ever, by about 150 bytes for each record that a height changes.
 	// Turn it on beside a node that is an archive, which does so itself for the applications that it starts.
-	// See journal/decisions/store.md.
+	// See journal/decisions/archive-cells.md.
 	Archive bool
 
 	// Listen is where [Serve] awaits the node: unix:PATH, or tls:HOST:PORT. With

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,26 +17,28 @@ import (
 	"tidewater.example/megablock/internal/base/pebblefs"
 )
 
-// The archive holds each height's root, and every node under its hash.
+// The archive holds each height's root, and the cells of its states. Earlier releases wrote every node under its hash instead, and their heights are still read so.
 const (
+	cellsPrefix  = 'c'
+	linePrefix   = 'e'
 	heightPrefix = 'h'
 	nodePrefix   = 'n'
 	// ownerKey has the store's identity. Earlier releases wrote that only into the state's label.
 	ownerKey = "owner"
 )
 
-// archiveBatchBytes bounds a batch of nodes.
+// archiveBatchBytes bounds a batch of the cells that begin a line.
 const archiveBatchBytes = 1 << 20
 
 var errStateLost = errors.New("state/ is missing or empty; stop the node and put back a copy of state/, however old, or else move the whole directory aside")
 
 var errArchiveOld = errors.New("stop the node and put back a newer archive/, or a copy of state/ that is no newer")
 
-// An archive keeps every committed tree on disk. A node is written after its
-// children and a root after its nodes, so whatever a crash leaves is complete.
-// One goroutine at a time writes it, while any may read.
+// An archive keeps every committed state on disk, and needs nothing else to read them. A root is written after
+// its cells, so whatever a crash leaves is complete. One goroutine at a time writes it, while any may read.
 type archive struct {
-	last     *trie.Tree // the last tree written, which it does not hold
+	last     state // the last that it has been given; held
+	line     line  // which has that
 	oldest   atomic.Uint64
 	sequence pebblefs.Sequence
 	fs       vfs.FS
@@ -50,6 +53,10 @@ func openArchive(o Options) (*archive, error) {
 	options := pebbleOptions(o)
 	options.MemTableSize = 32 << 20
 	options.CacheSize = 16 << 20
+	options.Levels[0].BlockSize = 32 << 10
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
+		return pebble.UniformDBCompressionSettings(sstable.SnappyCompression)
+	})
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Pebble tries a failed compaction for ever, and meanwhile stops taking writes.
 	options.EventListener = &pebble.EventListener{BackgroundError: func(err error) {
@@ -133,7 +140,7 @@ func (a *archive) checkReaches(saved state) error {
 	if err != nil || newest == 0 || newest >= saved.height {
 		return err
 	}
-	if root, err := a.get(nodeKey(saved.tree.Hash())); err != nil || root != nil {
+	if root, _, err := a.find(newest); err != nil || root == saved.tree.Hash() {
 		return err
 	}
 	note, err := pebblefs.PinNote(a.fs, a.dir)
@@ -162,14 +169,7 @@ func (a *archive) undoAbove(height format.Height) error {
 // restart goes on from s, which need not be related to what is there. Any heights above it
 // stay, since no replay may reach them again. They are not read until the store has passed them.
 func (a *archive) restart(s state) error {
-	root, err := a.get(nodeKey(s.tree.Hash()))
-	if err != nil {
-		return err
-	}
-	if a.last = nil; root != nil {
-		a.last = s.tree
-	}
-	if err := a.add([]state{s}); err != nil {
+	if err := a.add([]state{s}, nil); err != nil {
 		return err
 	}
 	it, err := a.db.NewIter(&pebble.IterOptions{LowerBound: []byte{heightPrefix}, UpperBound: []byte{heightPrefix + 1}})
@@ -180,51 +180,6 @@ func (a *archive) restart(s state) error {
 		a.oldest.Store(uint64(heightOf(it.Key())))
 	}
 	return it.Close()
-}
-
-// add durably writes states that follow the last one.
-func (a *archive) add(states []state) error {
-	batch := a.db.NewBatch()
-	defer batch.Close()
-	key := nodeKey(trie.Hash{})
-	var value []byte
-	for _, s := range states {
-		for hash, node := range s.tree.NodesSince(a.last) {
-			copy(key[1:], hash[:])
-			value = node.Append(value[:0])
-			if err := batch.Set(key, value, nil); err != nil {
-				return err
-			}
-			if batch.Len() >= archiveBatchBytes {
-				if err := a.sequence.Commit(batch, pebble.NoSync); err != nil {
-					return err
-				}
-				batch.Reset()
-			}
-		}
-		if err := s.tree.Err(); err != nil {
-			return err
-		}
-		root := s.tree.Hash()
-		if err := batch.Set(heightKey(heightPrefix, s.height), root[:], nil); err != nil {
-			return err
-		}
-		a.last = s.tree
-	}
-	if err := a.sequence.Commit(batch, pebble.Sync); err != nil {
-		return err
-	}
-	return a.sequence.Pin(a.fs, a.dir, a.sequence.Last()) // The saved state will be above these heights, so no replay brings them back.
-}
-
-// read returns a reader of a height, or false if the archive lacks it.
-func (a *archive) read(height format.Height) (*trie.Reader, bool, error) {
-	root, err := a.get(heightKey(heightPrefix, height))
-	if err != nil || len(root) != len(trie.Hash{}) {
-		return nil, false, err
-	}
-	reader, err := trie.NewReader(trie.Hash(root), a.node)
-	return reader, true, err
 }
 
 func (a *archive) node(hash trie.Hash) (trie.Node, error) {
@@ -262,6 +217,7 @@ func (a *archive) get(key []byte) ([]byte, error) {
 func (a *archive) close() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.follow(state{}, 0)
 	db := a.db
 	a.db = nil
 	return db.Close()

@@ -36,7 +36,7 @@ func TestAnArchiveDoesNotOpenWithoutTheHeightsInItsNewestLog(t *testing.T) {
 			}
 			continue
 		}
-		if _, found, err := a.read(last); !found {
+		if _, found, err := a.read(last, nil); !found {
 			t.Errorf("%v, and it opens without its last height: %v", damage, err)
 		}
 		must.Do(a.close())

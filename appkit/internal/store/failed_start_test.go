@@ -1,6 +1,7 @@
 package store
 
 import (
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"slices"
@@ -65,7 +66,9 @@ func TestAnArchiveThatOpensOnAFullDiskLeavesNoNewTable(t *testing.T) {
 	must.Get(addOne(a.db, pebble.Sync))
 	must.Do(a.db.Flush())
 	for key := range byte(8) { // Enough for several tables.
-		must.Do(a.db.Set([]byte{key}, make([]byte, 1<<20), pebble.Sync))
+		noise := make([]byte, 1<<20) // It must not compress.
+		must.Get(rand.Read(noise))
+		must.Do(a.db.Set([]byte{key}, noise, pebble.Sync))
 	}
 	must.Do(a.close())
 	tables := func() []string {

@@ -58,35 +58,3 @@ func (a *arena) tips(root ref) iter.Seq[*node] {
 		}
 	}
 }
-
-// NodesSince yields the nodes of t that older lacks, children before their
-// parents, with their hashes. Older is an earlier tree of the same trunk, which
-// may have been released, or nil for all nodes. The bytes are lent until t is
-// released. See [Forest.Err].
-func (t *Tree) NodesSince(older *Tree) iter.Seq2[Hash, Node] {
-	a := &t.forest.arena
-	return func(yield func(Hash, Node) bool) {
-		var visit func(ref) bool
-		visit = func(r ref) bool {
-			switch n := a.node(r); {
-			case older != nil && (n.birth <= older.generation || n.isStub()): // Only what a head had is folded.
-				return true
-			case n.isStub():
-				part, err := t.read(n)
-				return err == nil && part.nodes(yield)
-			default:
-				return (n.isLeaf() || visit(n.child[0]) && visit(n.child[1])) && yield(n.hash, a.describe(r))
-			}
-		}
-		visit(t.root)
-	}
-}
-
-func (p pagePart) nodes(yield func(Hash, Node) bool) bool {
-	if p.first < p.last {
-		if halves := p.halves(); !halves[0].nodes(yield) || !halves[1].nodes(yield) {
-			return false
-		}
-	}
-	return yield(p.hash(), p.describe())
-}
