@@ -79,11 +79,14 @@ func (h health) judge() (apiv1.Phase, string) {
 var absences = map[apiv1.ApplicationStatus_State]string{
 	apiv1.ApplicationStatus_STATE_DOWN:        " is down",
 	apiv1.ApplicationStatus_STATE_CATCHING_UP: " is catching up",
+	apiv1.ApplicationStatus_STATE_OMITTED:     " does not run here", // It matters only to one who names it.
 }
 
 // applicationState judges one of the node's applications. None is current unless the node is.
 func (h health) applicationState(app execute.ApplicationStatus, maxLag format.Height) apiv1.ApplicationStatus_State {
 	switch {
+	case app.Omitted:
+		return apiv1.ApplicationStatus_STATE_OMITTED
 	case !app.Running:
 		return apiv1.ApplicationStatus_STATE_DOWN
 	case h.doubt != nil || !app.CaughtUp || app.Height < h.goal:

@@ -57,7 +57,9 @@ type Config struct {
 	//
 	// It follows history.archive in config.toml, which is off by default: package config says why. See
 	// journal/decisions/backfill.md.
-	Archive     bool
+	Archive bool
+	// Omits, unless it is nil, names the applications that a follower does not run. Their results come from peers.
+	Omits       func(format.Part) bool
 	EvidenceDir string // where disagreements are written down
 	Logger      *slog.Logger
 	Metrics     prometheus.Registerer // may be nil

@@ -24,7 +24,7 @@ const (
 
 // mayLeap reports whether every application leaps, by its last word. One that has yet to answer is judged by the genesis.
 func (s *Source) mayLeap() bool {
-	for i := range s.config.applications() {
+	for i := range s.config.running {
 		if word := s.lastWords[i].Load(); s.config.network().Applications[i].SinglesOnly || word != nil && !word.Ranges {
 			return false
 		}
@@ -41,7 +41,7 @@ type takeoff struct {
 // takeOff has the applications fetch their states at a height while the node fetches its own, which is until ctx ends.
 // Each first runs the heights up to last, which the node has, unless it is waiting to leap anyway.
 func (s *Source) takeOff(ctx context.Context, last, height format.Height) {
-	for part, app := range s.config.applications() {
+	for part, app := range s.config.running {
 		t := &takeoff{height: height, done: make(chan struct{})}
 		s.takeoffs[part].Store(t)
 		s.replay.adopt(func(running context.Context) {
@@ -51,7 +51,7 @@ func (s *Source) takeOff(ctx context.Context, last, height format.Height) {
 					if info.Ranges && info.Height > 0 && info.Height < height {
 						offer, withdraw := context.WithTimeoutCause(running, lastChance, errGone)
 						defer withdraw()
-						i := importer{source: s, app: app, part: format.Part(part), height: height, deadline: time.Now().Add(snapshotTime), writesOnly: true}
+						i := importer{source: s, app: app, part: part, height: height, deadline: time.Now().Add(snapshotTime), writesOnly: true}
 						_ = i.fetchRanges(running, offer) // What has come is kept, and the next attempt meets any fault again.
 					}
 					return

@@ -50,6 +50,9 @@ type Config struct {
 	RulesFrom format.Height `toml:"rules_from,omitempty" comment:"After an upgrade that changed their results, the first height that this version of the built-in applications ran."`
 	// StateMemory changes no result. See journal/decisions/pages.md.
 	StateMemory uint32 `toml:"state_memory_mib,omitempty" comment:"How many MiB of its state each application on the kit keeps in memory. The rest stays on disk. 0 means 384."`
+	// OnlyApplications is empty by default, since a follower then answers every read. Set it where a member needs only a few
+	// applications: the others then take no process, memory or state. See journal/decisions/followers-of-chosen-applications.md.
+	OnlyApplications []string `toml:"only_applications,omitempty" comment:"On a follower: run only these applications. It still serves the receipts of all. Empty runs all."`
 	// Capacity is zero by default, since the lanes then grow with the chain's rate. Set it only to hold them
 	// down, as for thin links. See journal/decisions/measured-speed.md.
 	Capacity int `toml:"capacity" comment:"0 sizes the lanes and the cuts by the rate that the chain has had. A number fixes them, in transactions a second, and all validators should then set about the same."`
@@ -65,6 +68,11 @@ type Config struct {
 	Signer  Signer  `toml:"signer" comment:"How a validator signs its votes."`
 
 	Applications map[string]Application `toml:"applications,omitempty" comment:"How to reach each application of the genesis. One that is not listed runs as 'megablock app NAME'."`
+}
+
+// Omits reports whether the node leaves an application to others.
+func (c Config) Omits(name string) bool {
+	return len(c.OnlyApplications) > 0 && !slices.Contains(c.OnlyApplications, name)
 }
 
 // Log configures the node's log, which goes to standard error.
@@ -176,8 +184,8 @@ type History struct {
 	AwaitArchive bool `toml:"await_archive,omitempty" comment:"Prune only what an archive in mesh.followers has confirmed, whatever the retention. Without this, older receipts may be gone for good."`
 	// Archive keeps receipts and states beyond any retention. It is off by default for its cost: the disk
 	// grows without bound, by 25 GB an hour of history at 30,000 transactions a second, and the kit's store
-	// needs one and a half cores at 40,000 writes a second. Turn it on for a follower, before the validators
-	// first prune. See journal/decisions/backfill.md, journal/runs/growth.md and journal/decisions/store.md.
+	// by about 150 bytes a write. Turn it on for a follower, before the validators
+	// first prune. See journal/decisions/backfill.md, journal/runs/growth.md and journal/decisions/archive-cells.md.
 	Archive   bool `toml:"archive" comment:"Keep everything, and answer queries at any height."`
 	Snapshots bool `toml:"snapshots" comment:"Catch up from a snapshot when that is faster than replay. An archive does only when its peers have pruned its next height."`
 	// WrittenOff ends the wait for peers that may have older history. There are none by default, since a node cannot
@@ -388,6 +396,7 @@ func (c Config) Check() error {
 	require(slices.Contains([]string{"", "avx2", "off"}, c.VectorSignatures), "vector_signatures must be empty, 'avx2' or 'off'")
 	require(!c.API.ServeAnyone || len(c.API.Members) == 0, "api.serve_anyone contradicts api.members: remove one of them")
 	require(c.History.Reads.Duration > 0, "history.reads must be a time such as 10m")
+	require(len(c.OnlyApplications) == 0 || !c.History.Archive, "an archive runs every application: remove only_applications, or history.archive")
 	require(c.Signer.Record != "", "signer.record must name a directory")
 	require(c.Log.Format == "text" || c.Log.Format == "json", "log.format must be text or json")
 	require((c.API.TLSCertificate == "") == (c.API.TLSKey == ""), "set both api.tls_certificate and api.tls_key, or neither")

@@ -52,6 +52,7 @@ export class Board {
     if (said('KIND_DISPUTE')) return ['bad', 'disputed'];
     if (said('KIND_DISSENT')) return ['bad', 'dissent'];
     if (said('KIND_SPLIT')) return ['bad', 'split'];
+    if (app.state === 'STATE_OMITTED') return null;
     if (!app.connected) return ['bad', 'down', 'here'];
     if (slow(newest?.behind[part] ?? 0)) return ['warn', 'slow', `${number(app.backlog ?? 0)} waiting`];
     if (newest && slow(lag)) return ['warn', 'late', `by ${number(lag)} here`];

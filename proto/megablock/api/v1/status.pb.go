@@ -104,6 +104,8 @@ const (
 	ApplicationStatus_STATE_CATCHING_UP ApplicationStatus_State = 3
 	// It does not run, or waits for a snapshot.
 	ApplicationStatus_STATE_DOWN ApplicationStatus_State = 4
+	// The node is a follower that runs only other applications. It stays ready.
+	ApplicationStatus_STATE_OMITTED ApplicationStatus_State = 5
 )
 
 // Enum value maps for ApplicationStatus_State.
@@ -114,6 +116,7 @@ var (
 		2: "STATE_SLOW",
 		3: "STATE_CATCHING_UP",
 		4: "STATE_DOWN",
+		5: "STATE_OMITTED",
 	}
 	ApplicationStatus_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
@@ -121,6 +124,7 @@ var (
 		"STATE_SLOW":        2,
 		"STATE_CATCHING_UP": 3,
 		"STATE_DOWN":        4,
+		"STATE_OMITTED":     5,
 	}
 )
 
@@ -1163,7 +1167,7 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\x04lock\x18\x06 \x01(\v2\x16.megablock.api.v1.VoteR\x04lock\"2\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x14\n" +
-	"\x05block\x18\x02 \x01(\tR\x05block\"\xc6\x03\n" +
+	"\x05block\x18\x02 \x01(\tR\x05block\"\xd9\x03\n" +
 	"\x11ApplicationStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12\x16\n" +
@@ -1176,7 +1180,7 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\x05rules\x18\b \x01(\x04R\x05rules\x12!\n" +
 	"\fnewest_rules\x18\t \x01(\x04R\vnewestRules\x12\x1c\n" +
 	"\tsuspended\x18\n" +
-	" \x01(\bR\tsuspended\"h\n" +
+	" \x01(\bR\tsuspended\"{\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_CURRENT\x10\x01\x12\x0e\n" +
@@ -1184,7 +1188,8 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"STATE_SLOW\x10\x02\x12\x15\n" +
 	"\x11STATE_CATCHING_UP\x10\x03\x12\x0e\n" +
 	"\n" +
-	"STATE_DOWN\x10\x04\"\xa9\x02\n" +
+	"STATE_DOWN\x10\x04\x12\x11\n" +
+	"\rSTATE_OMITTED\x10\x05\"\xa9\x02\n" +
 	"\fDisagreement\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.megablock.api.v1.Disagreement.KindR\x04kind\x12 \n" +
 	"\vapplication\x18\x02 \x01(\tR\vapplication\x12\x16\n" +
