@@ -24,7 +24,9 @@ Three files that were revoked under a deadline of 5 s all applied 11 minutes lat
 c41fd29c has changed the advice and not the protocol, so a revocation under an earlier deadline still lapses.
 
 **`Client.Lookup` and `megablock receipt` panicked** (7245667f and 89926787) when an honest archive showed a receipt of retired keys before the council had named `earlier_heights`. Every such call did, and none after that motion. dd9304cf has mended it.
-After that fix, in 3 of 6 runs the first calls just after the change of keys still took that receipt without a proof, and later calls refused it. The home had probably not yet seen a height of the new keys, but that was not traced.
+After that fix, in 3 of 6 runs the first calls just after the change of keys still took that receipt without a proof, and later calls refused it. The home had probably not yet seen a height of the new keys, but that was not traced then.
+A later reading of the script and the client agrees. Those calls named the archive as their only endpoint, and the script had waited only for the validator to vote, and not for the 64 heights after which its new keys are in force.
+A client takes keys for retired once it has seen a certificate of their successors, so until then their word is a proof. A false receipt would need the old keys and the client's only endpoint, which is [a listed limit](../../docs/known-issues.md#limits). The runs were not repeated.
 
 ## What held
 
