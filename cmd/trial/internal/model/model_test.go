@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/megablock/cmd/trial/internal/model/modeltest"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 )
 
 // The rules themselves are compared with the real applications in cmd/trial.
@@ -114,5 +115,16 @@ func TestAHeightThatIsRetainedOutlastsAnyAmountOfWrites(t *testing.T) {
 		if _, err := f.Read(key, height); !errors.Is(err, want) {
 			t.Errorf("a read at height %d: %v, want %v", height, err, want)
 		}
+	}
+}
+
+func TestARotatedNodeKeyLosesItsRate(t *testing.T) {
+	g, _ := modeltest.Genesis(1)
+	old := format.Address{1}
+	g.Format, g.Window, g.Prices, g.Validators = genesis.Format3, 10, &genesis.Prices{FounderRate: 1}, []genesis.Validator{{NodeKey: old}}
+	c := NewCredit(g, Charter{Announced: 1, Validators: []Validator{{Name: "a", Node: old}}})
+	c.Seat(Charter{Announced: 5, Validators: []Validator{{Name: "a", Node: format.Address{2}}}})
+	if got, known := c.Row(old, 6); !known || got != (Funds{Changed: 6}) {
+		t.Errorf("the old key has %+v", got)
 	}
 }
