@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -303,6 +304,19 @@ func TestMembersAreRefusedWhatIsOthers(t *testing.T) {
 		}
 		if auditor := c.service("auditor"); bytes.Equal(pair[0](ctx, auditor), pair[1](ctx, auditor)) {
 			t.Errorf("%s does not show even to an auditor", name)
+		}
+	}
+
+	// Nor may its time. A wait for a reference that is not used would take two seconds.
+	for _, reference := range []uint64{1, 9} {
+		waits, least := unary(service.GetHistory, &apiv1.GetHistoryRequest{Account: alice.String(), Reference: reference, Cursor: "1", Wait: true}), time.Hour
+		for range 5 {
+			began := time.Now()
+			WantText(t, refusal(waits), "not in this credential's scope")
+			least = min(least, time.Since(began))
+		}
+		if least < 25*time.Millisecond || least >= 2*time.Second {
+			t.Errorf("reference %d is refused after %v", reference, least)
 		}
 	}
 

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -24,6 +25,11 @@ import (
 
 func outOfScope(message string, args ...any) refusal {
 	return refuse(apiv1.ErrorCode_ERROR_CODE_OUT_OF_SCOPE, message, args...)
+}
+
+func isOutOfScope(err error) bool {
+	r, _ := errors.AsType[refusal](err)
+	return r.code == apiv1.ErrorCode_ERROR_CODE_OUT_OF_SCOPE
 }
 
 var (
@@ -136,6 +142,9 @@ func (s *Server) confine(next http.Handler) http.Handler {
 	})
 }
 
+// lateRefusal is how long a call takes that is refused for its reply. Otherwise the time would tell an absent record from another's.
+const lateRefusal = 25 * time.Millisecond
+
 // confiner is the interceptor that applies the rules to a method's messages.
 type confiner struct{ *Server }
 
@@ -151,9 +160,12 @@ func (s confiner) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 				return nil, err
 			}
 		}
+		began := time.Now()
 		reply, err := next(ctx, request)
 		if err == nil && rule.reply != nil {
-			err = rule.reply(c, request.Any(), reply.Any())
+			if err = rule.reply(c, request.Any(), reply.Any()); isOutOfScope(err) {
+				time.Sleep(lateRefusal - time.Since(began))
+			}
 		}
 		if err != nil {
 			return nil, err
@@ -222,10 +234,12 @@ func (c confinement) checkHistory(r *apiv1.GetHistoryRequest) error {
 	if name := r.GetApplication(); name != "" && !c.HasApplication(name) {
 		return outOfScope("the application %.40q is not in this credential's scope", name)
 	}
-	if r.GetReference() != 0 || len(r.GetIdempotencyKey()) > 0 {
-		return nil // See checkPayment.
+	refusal := c.checkAddress(r.GetAccount())
+	if refusal != nil && (r.GetReference() != 0 || len(r.GetIdempotencyKey()) > 0) {
+		r.Wait = false // Its end would tell when the other has paid.
+		return nil     // See checkPayment.
 	}
-	return c.checkAddress(r.GetAccount())
+	return refusal
 }
 
 // checkPayment lets a member find its own trade under the reference or key of the other party.

@@ -24,6 +24,7 @@ We wanted a mark for shared tables in the schema. The charter holds each schema'
 - **Admission refuses before it checks signatures,** to keep floods cheap. A forgery in a rival's name, with a chosen price, would have found the rival's credit by bisection. For a member with a scope, the signature of a refused transaction is now checked first, unless the sender is its own.
 - **A dry run checks no signature,** so it finds a balance by bisection too. Its writes also held the payee's new balance.
 - **Refusing a record only if it exists** tells which deals a rival has. Absent keys get the same refusal.
+- **A refusal's time can tell what its words do not.** A tester asked for a rival's reference with `wait`, and was refused at once only if that had been used. Such a call no longer waits, and every refusal that depends on a reply comes 25 ms after its request.
 - **A receipt that is withheld must not be called unknown,** or a client could take the transaction for lapsed and pay again. It has a state of its own. An error for the whole call would have failed the other IDs of a batch.
 
 ## Blinded proofs
