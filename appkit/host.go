@@ -185,6 +185,7 @@ func Open(app App, options Options) (*Host, error) {
 		Archive:   options.Archive,
 		SaveEvery: saveEvery,
 		Halt:      options.halt,
+		Spare:     func(work func()) { h.inSpareTime(work) },
 		Log:       h.log,
 	})
 	if err != nil {

@@ -15,13 +15,8 @@ import (
 )
 
 // ExportRange returns a range of the state at a committed height, or its net writes since another, with a proof.
-func (h *Host) ExportRange(ctx context.Context, want ranges.Want) (reply protocol.RangeData, err error) {
-	h.inSpareTime(func() {
-		if err = ctx.Err(); err == nil {
-			reply, err = h.store.ExportRange(want)
-		}
-	})
-	return reply, err
+func (h *Host) ExportRange(_ context.Context, want ranges.Want) (protocol.RangeData, error) {
+	return h.store.ExportRange(want)
 }
 
 // HeldRanges says at which height this copy has each range.
