@@ -60,13 +60,10 @@ type speedometer struct {
 }
 
 // note counts the batches that a height has ordered.
-func (m *speedometer) note(batches []*format.Batch) { m.ordered += doorWeightOf(batches) }
-
-func doorWeightOf(batches []*format.Batch) (weight int) {
+func (m *speedometer) note(batches []*format.Batch) {
 	for _, b := range batches {
-		weight += max(len(b.Bytes)/2, len(b.Txs)*txWeight)
+		m.ordered += max(len(b.Bytes)/2, len(b.Txs)*txWeight)
 	}
-	return weight
 }
 
 // sample takes the processor time that the node and its applications have used in all. That falls when an application restarts.
@@ -152,7 +149,6 @@ func (l *Lanes) applySpeed() {
 	l.pool.speed = speed * txWeight
 	l.atDoor.Lock()
 	l.door.SetSpeed(l.pool.speed)
-	l.door.SetChainRate(l.drain.bound(l.pool.speed, time.Now()))
 	l.atDoor.Unlock()
 	l.metrics.speed.Set(float64(speed))
 	l.metrics.capacity.Set(float64(l.capacity))

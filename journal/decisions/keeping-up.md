@@ -97,6 +97,20 @@ It ends after 20 s, since a wrong one could otherwise keep the waits long for go
 **As first built, this shut the door of an idle network.** On a starved machine three empty heights in a row can each take longer than the last, and the rate that they showed was zero. Two tests with real processes then had a lone transaction refused for minutes.
 The bound now needs something to be waiting, is never below an eighth of the node's own speed, and also ends while no height comes.
 
+### The door was taken out again
+
+That test counts only what is admitted. A client sends a refused request again, and its wait counts from the first attempt. A queue serves in order, which makes the longest wait as short as it can be, whereas refusals let newcomers pass those that are backing off.
+These runs are of `TestBadDay -day 13 -fault lame -seconds 10`, whose voter checks about 12,500 signatures a second. Each cell is one seed. A third seed is left out, since it pauses every validator of one region, whose clients then get nothing either way.
+
+| Offered a second | p99 in ms: with the bound | without | p50: with | without |
+|---|---|---|---|---|
+| 10,000 | 742 | 751 | 404 | 391 |
+| 12,000 | 6,835; 801 | 7,145; 816 | 1,570; 455 | 3,282; 446 |
+| 14,000 | **9,853** | 5,656 | 3,094 | 3,106 |
+| 16,000 | **11,090** | 5,795 | 1,558 | 2,797 |
+
+So it can halve the median, and nearly doubles the p99, which is what we go by. [Real runs](../runs/starved-voters.md) with it had up to 2.2 attempts a transaction. [The patch](keeping-up-door.patch) restores it, and the test is a known bug again.
+
 ## Short heights
 
 With heights in flight and an interval of 50 ms, `trailing.json --rate 45000` collapsed again. While the starved validator was not needed, receipts were quicker than ever, but its copies fell 48 heights behind, since each height costs them the same calls. It then had to make up 2.6 s of work with a core that was nearly full.
@@ -108,3 +122,5 @@ So a strained validator that has lately fallen behind now asks proposers to cut 
 | Lengthen them while anyone is strained | On paper. Among 100 machines some always are, and most of those keep up. |
 | Lengthen them while anyone trails | On paper. A validator that returns trails too, and the interval would flap with the lag. |
 | **While a strained validator has trailed within a minute** | Chosen. Its cost is that one bad machine, or one liar, takes the gain of short heights from all. |
+
+[One run](../runs/starved-voters.md) at 30,000 a second shows that relief works there: heights took 117 ms, the starved validator stayed at the tip, and `needed` had a p99 of 770 ms. At 45,000 on a slower host its core was too little even for those heights.

@@ -34,8 +34,6 @@ const (
 	// The long one falls to overloadQueue as what is offered rises from that speed to twice as much.
 	longQueue, overloadQueue, shortQueue = 1600 * time.Millisecond, 500 * time.Millisecond, 150 * time.Millisecond
 	usualInterval                        = 125 * time.Millisecond
-	// overrunQueue bounds them at the rate of a chain that cannot keep up. A longer one would settle little more.
-	overrunQueue = 1200 * time.Millisecond
 	// floodOffer is how many times as much as all the others a flooded application is offered.
 	// Clients' retries add less than that, so the largest application does not become a flood by having been refused.
 	floodOffer = 2
@@ -57,7 +55,6 @@ const (
 // A Door is one validator's account of who has lately sent what.
 type Door struct {
 	speed   float64 // the weight a second that this node can carry
-	chain   float64 // the same for the chain, if that is known
 	charter *genesis.Charter
 	parts   map[string]int
 	apps    [elsewhere + 1]usage
@@ -113,16 +110,13 @@ func fading(d time.Duration) float64 { return math.Exp(-d.Seconds() / memory.Sec
 
 // NewDoor returns the door of a node that can carry so much weight a second.
 func NewDoor(speed int, charter *genesis.Charter) *Door {
-	d := &Door{speed: float64(speed), chain: math.MaxInt, seed: maphash.MakeSeed()}
+	d := &Door{speed: float64(speed), seed: maphash.MakeSeed()}
 	d.Follow(charter)
 	return d
 }
 
 // SetSpeed changes the weight a second that the node can carry.
 func (d *Door) SetSpeed(speed int) { d.speed = float64(speed) }
-
-// SetChainRate sets the weight a second that the chain settles while it cannot keep up. Otherwise it is given [math.MaxInt].
-func (d *Door) SetChainRate(rate int) { d.chain = float64(rate) }
 
 // Follow takes the applications and their shares from a charter.
 func (d *Door) Follow(charter *genesis.Charter) {
@@ -269,7 +263,7 @@ func (d *Door) Begin(source string, lanes Lanes, now time.Time) *Group {
 	}
 	// It fills like water: those that use less than their share leave the rest to the others.
 	slices.SortFunc(active, func(a, b *usage) int { return cmp.Compare(a.all()/a.share, b.all()/b.share) })
-	left := assuredPart * min(d.speed, d.chain) * memory.Seconds()
+	left := assuredPart * d.speed * memory.Seconds()
 	g.level = left
 	for _, u := range active {
 		if g.level = left / shares; u.all() >= g.level*u.share {
@@ -343,7 +337,7 @@ func (g *Group) queue(dominant bool) float64 {
 	if dominant {
 		length = (shortQueue + extra).Seconds()
 	}
-	return min(g.speed*length, g.chain*(overrunQueue+extra).Seconds())
+	return g.speed * length
 }
 
 // fits reports whether this validator may have so much of what all may have: an equal part, or what the others leave.
