@@ -224,8 +224,7 @@ func (h *Host) Close() error { return h.store.Close() }
 func (h *Host) Info(context.Context) (protocol.Info, error) {
 	info, err := h.store.Info()
 	info.Name, info.Release = h.app.Name, h.app.Version
-	info.Bundles, info.Proofs, info.Ranges, info.ManyKeys, info.Flat = true, true, true, true, true
-	info.Joins = !h.app.Context // Joined legs come without one.
+	info.Bundles, info.Proofs, info.Ranges, info.ManyKeys, info.Flat, info.Joins = true, true, true, true, true, true
 	info.RulesFrom, info.Usage.Limit, info.Context = h.rulesFrom, uint64(h.limit), h.app.Context
 	if info.OldestRules, info.NewestRules = h.app.OldestRules, h.app.newestRules(); h.schema != nil {
 		info.Schema = format.Sum(h.schema)

@@ -1,6 +1,8 @@
 package appkit
 
 import (
+	"cmp"
+
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 )
@@ -11,7 +13,9 @@ func (r *runner) passPurse(item *protocol.Item, outputs []format.Output, run fun
 	var purse format.Purse
 	for i, in := range item.Legs {
 		var rejection *Rejection
-		in.Purse = purse
+		if in.Purse = purse; r.app.Context && !isAlone(item) {
+			in.Context = r.joinedContext(item, i)
+		}
 		if purse, rejection = run(in); rejection != nil {
 			return outputs, i, rejection
 		}
@@ -22,6 +26,15 @@ func (r *runner) passPurse(item *protocol.Item, outputs []format.Output, run fun
 		return outputs, len(item.Legs) - 1, &Rejection{code, reason}
 	}
 	return outputs, 0, nil
+}
+
+// joinedContext returns the context that a leg would have in a bundle. Joined legs have no feeds, so their item holds all of it.
+func (r *runner) joinedContext(item *protocol.Item, leg int) []byte {
+	c := format.Context{Leg: leg, Legs: make([]format.SignedLeg, len(item.Legs))}
+	for i, in := range item.Legs {
+		c.Legs[i] = format.SignedLeg{Leg: format.Leg{App: r.app.Name, Call: in.Call}, Actor: *cmp.Or(in.Sender, &item.Sender)}
+	}
+	return c.Append(nil)
 }
 
 // isAlone reports whether an item is a single of one leg.

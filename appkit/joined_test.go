@@ -1,6 +1,7 @@
 package appkit
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"reflect"
 	"testing"
@@ -131,5 +132,26 @@ func TestAnOrderInJoinedLegsBindsThePostingsAfterIt(t *testing.T) {
 		if (result.Code == CodeBarred) != (i > leastPosted) {
 			t.Fatalf("single %d gives %+v", i, *result)
 		}
+	}
+}
+
+// A release that begins to ask for contexts may well find that the charter joins its legs.
+func TestJoinedLegsHaveTheContextOfTheirBundle(t *testing.T) {
+	tx := noError(format.Draft{
+		Legs:     []format.Leg{{App: "tally", Call: format.EncodeCall("look", format.Uint(0))}, {App: "tally", Call: format.EncodeCall("look", format.Uint(1))}},
+		Sections: format.Sections{Parties: []format.Party{format.OneKey(Address{1}).Party(), format.OneKey(Address{2}).Party()}, Actors: []uint8{0, 1}},
+	}.Blank(Address{3}))
+	h := noError(Open(App{Name: "tally", Rules: 1, Context: true, Run: func(leg *Leg) error {
+		if c, known := leg.Context(); !known || !bytes.Equal(leg.Call(), tx.Legs[c.Leg].Call) || !bytes.Equal(c.Append(nil), tx.Context(c.Leg, nil).Append(nil)) {
+			t.Errorf("the context is %+v, and known: %t", c, known)
+		}
+		return nil
+	}}, tallyOptions()))
+	defer h.Close()
+	info, singles := noError(h.Info(t.Context())), protocol.NewSingles(0)
+	singles.AddTx(tx)
+	response := noError(h.Execute(t.Context(), protocol.ExecuteRequest{Parent: info.Version, Rules: 1, Singles: singles}))
+	if result := response.List()[0]; !info.Joins || result.Code != "" {
+		t.Errorf("it joins: %t, with the result %+v", info.Joins, result)
 	}
 }

@@ -11,8 +11,8 @@ import { Address } from "./format/values.js";
 /** Makes signatures. A hardware module can be one. */
 export interface Signer {
   readonly address: Address;
-  /** Unless it makes plain Ed25519 signatures, the key with that address. It then signs the message's SHA-256: see `PublicKey.normalize`. */
-  readonly publicKey?: PublicKey;
+  /** Unless it makes plain Ed25519 signatures, the key with that address. It then signs the message's SHA-256: see `PublicKey.normalize`. Plain bytes are ignored. */
+  readonly publicKey?: PublicKey | Uint8Array;
   sign(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
 }
 
@@ -89,6 +89,9 @@ function bodyOf({ legs, memo, reference, growth, once }: Terms, genesis: Uint8Ar
   return unsent({ genesis, legs, memo: memoBytes(memo), parties, reference, growth, ...(once && keyed(once, start)) } as Body);
 }
 
+/** A signer of Ed25519 may well have a `publicKey` of its own, in bytes. */
+const otherKeyOf = ({ publicKey }: Pick<Signer, "publicKey">) => (publicKey instanceof PublicKey ? publicKey : undefined);
+
 interface Signature {
   party: number;
   key: Address;
@@ -127,7 +130,7 @@ export interface Draft {
 export function bodyFor(t: Transaction, genesis: Uint8Array, expiry: bigint, salt = 0n, chainTime = 0): Body {
   const terms = "proposal" in t ? t.proposal.body : bodyOf(t, genesis, t.key.address, chainTime || surelyPassed());
   wellFormed(equal(terms.genesis, genesis), "the proposal is for another network");
-  const others = [t.key, ...sealers(terms, t).flat().map(({ signer }) => signer)].flatMap(({ publicKey }) => publicKey ?? []).sort((a, b) => compare(a.encoded, b.encoded));
+  const others = [t.key, ...sealers(terms, t).flat().map(({ signer }) => signer)].flatMap((signer) => otherKeyOf(signer) ?? []).sort((a, b) => compare(a.encoded, b.encoded));
   const keys = others.filter((key, i) => i === 0 || !key.address.equals(others[i - 1].address));
   return { ...terms, sender: t.key.address, salt, expiry, keys: keys.length > 0 ? keys : undefined };
 }
@@ -200,7 +203,7 @@ export class Proposal {
   async sign(signer: Signer): Promise<this> {
     const mine = [...this.body.parties.entries()].filter(([, { policy }]) => policy.keys.some((key) => key.equals(signer.address)));
     wellFormed(mine.length > 0, `no party has the key ${signer.address}`);
-    for (const [party, { account }] of mine) this.#add({ party, key: signer.address, publicKey: signer.publicKey, signature: await signer.sign(sealed(this.body, account)) });
+    for (const [party, { account }] of mine) this.#add({ party, key: signer.address, publicKey: otherKeyOf(signer), signature: await signer.sign(sealed(this.body, account)) });
     return this;
   }
 
