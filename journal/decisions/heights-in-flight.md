@@ -12,12 +12,32 @@ and [another entry](recovery-beside-first-prevotes.md) has what recovery needed.
 
 ## What it gains
 
-`trial` with 4 validators 80 ms apart, 1,000 transactions a second and the shipped client. All shared four cores of a crowded machine, so the figures are noisy. Each is one run.
+`trial` ran 4 validators 80 ms apart, at 1,000 transactions a second with the shipped client. All shared four cores of a crowded machine, so the figures are noisy, and **nothing has run on 100 machines.**
+The phases were 14 s of calm, 14 s in which each validator in turn was paused for 1.2 s, and 12 s with one paused. Every answer was checked. Two figures in a cell are two runs.
 
-| p50/p99 in ms | A height | Calm | One paused | One killed |
-|---|---|---|---|---|
-| One height at a time, 125 ms interval | 152 | 308/438 | 324/478 | 330/478 |
-| Three in flight, 50 ms interval | 55 | 235/296 | 242/368 | 262/374 |
+The steps were measured by taking the later ones out of the finished engine: first the prevotes ahead, and then the depth. The first row is the tree from before all of them, so its difference from the second also has other work in it.
+
+| p50/p99 in ms | Interval | A height | Calm | Paused in turn | One paused | CPU, µs a transaction |
+|---|---|---|---|---|---|---|
+| Before | 125 | 137 | 280/368, 278/394 | 328/760, 318/755 | 312/452, 306/432 | 339, 328 |
+| A session that never blocks, two syncs, one height at a time | 50 | 141 | 264/354 | 308/745 | 310/438 | 313 |
+| And proposals ahead | 50 | 89 | 354/440 | 390/840 | 396/498 | 364 |
+| And first prevotes ahead | 125 | 125 | 246/498 | 290/740 | 266/396 | 367 |
+| And short heights | 50 | 52 | **225/276, 229/284** | 270/690, 266/700 | **238/348, 245/350** | 464, 478 |
+
+The calm p99 of 498 came while the machine's load had trebled, and was not run again. An earlier pair, on a slower disk, gave 308/438 before and 235/296 after in calm, and 330/478 and 262/374 with one killed.
+
+So the p99 falls by about a quarter, for two fifths more CPU at this low rate. **It misses the goal of 250 ms in calm, and of 600 ms when validators are paused in turn.** That phase includes clients whose own validator was paused, and we did not separate their share.
+
+**Proposals ahead are a loss by themselves,** which we had not expected. A height then takes two trips, and the proposer fills all three places, so each block queues for three such heights.
+The same queue forms in the finished design wherever a precommit takes much longer than the interval, as on a slow disk: a block is decided three such steps after its cut.
+A proposer that put off its cut by the time that its last blocks had waited with a polka should remove that. It is not built.
+
+## What was tested
+
+With first prevotes on, the simulation passed over 2,000 seeds here. Some 800 of them have long links, and strike a steady stream of heights at a random moment with restarts, power losses, wipes and old disks. 24 more changed the roster 93 times.
+It catches four planted bugs in the new rules within 31 seeds each. The rule that a first polka needs the validator's own verdict has a scripted test only, since no world steals node keys.
+No model covers the choice of round 0's proposer, and nobody but its author has tried to fork the design, halt it or keep a term.
 
 ## What we left out of the first design, and why
 
@@ -28,7 +48,6 @@ and [another entry](recovery-beside-first-prevotes.md) has what recovery needed.
 | A block holds the commit of exactly three heights below | It holds that of its proposer's tip, one to three below | Nobody needs three certificates after a jump or a power loss, and a block on a decided parent is still one that CometBFT accepts. A faulty proposer can skip a commit, and so delay a fence until its term ends. |
 | A new timer for a silent proposer | The roll call's passes choose round 0's proposer | They already find a killed or paused proposer. A pass now names a validator, since which round is whose may depend on undecided heights. |
 | Terms of 20 heights | Still 8 | A change of proposer costs about 10 ms at 50 ms a height, because the next one builds as soon as it has verified the parent. |
-| A proposer that paces itself by the time to decide | It waits for the height three below | Decisions never come closer than a trip, so cuts do not bunch. |
 
 The early build, the proposal that went ahead into round 1, and the 256 heights of wariness after that had failed are gone.
 
@@ -47,4 +66,5 @@ The early build, the proposal that went ahead into round 1, and the 256 heights 
 
 - A second first proposal is no longer evidence, since an honest validator makes one on another parent or after a restart. It can only spoil round 0, as silence can. A second first prevote is still evidence.
 - A validator that the quorum does not need may see heights decided before it has verified them. It used to verify them late, and vote in vain.
-- After a failed round, up to two more heights take round 1.
+- After a failed round, up to two more heights take round 1. A proposer that spoils its own rounds keeps the heights that it has in flight.
+- `internal/consensus` has grown by about 300 lines, where it was meant to shrink.
