@@ -2,9 +2,12 @@ package mesh_test
 
 import (
 	"context"
+	"crypto/ed25519"
+	"slices"
 	"sync/atomic"
 	"testing"
 
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/mesh/meshtest"
@@ -27,7 +30,7 @@ func awaitSharing(t *testing.T, cluster *meshtest.Cluster) {
 func TestTwoOfManyValidatorsShareAConnectionThroughACutAndARestart(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	cluster := meshtest.New(t, mesh.ManyValidators, 0)
+	cluster := meshtest.NewPairAmong(t, mesh.ManyValidators)
 	cluster.Mesh(0).Serve(votes, echo)
 	cluster.Mesh(1).Serve(votes, echo)
 	cluster.Start()
@@ -49,7 +52,7 @@ func TestTwoOfManyValidatorsShareAConnectionThroughACutAndARestart(t *testing.T)
 func TestASecondProcessWithAKeyIsSentNothingOnItsConnection(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	cluster := meshtest.New(t, mesh.ManyValidators, 0)
+	cluster := meshtest.NewPairAmong(t, mesh.ManyValidators)
 	var twinHeard atomic.Bool
 	cluster.Mesh(1).Handle(votes, func(from mesh.Peer, _ []byte) { twinHeard.Store(true) })
 	cluster.Mesh(0).Serve(votes, func(context.Context, mesh.Peer, []byte) ([]byte, error) { return []byte("first"), nil })
@@ -66,4 +69,25 @@ func TestASecondProcessWithAKeyIsSentNothingOnItsConnection(t *testing.T) {
 	if twin.Up(1) {
 		t.Error("the second process has been heard from")
 	}
+}
+
+func TestASharedConnectionComesBackAfterEitherEndHasChangedItsKey(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	cluster := meshtest.NewPairAmong(t, mesh.ManyValidators)
+	cluster.Mesh(0).Serve(votes, echo)
+	cluster.Mesh(1).Serve(votes, echo)
+	cluster.Start()
+	for changing := range 2 {
+		awaitSharing(t, cluster)
+		other, private := cluster.Mesh(1-changing), ed25519.NewKeyFromSeed(slices.Repeat([]byte{0xa0 + byte(changing)}, ed25519.SeedSize))
+		before, validators := cluster.Mesh(1).Connections(0, mesh.Votes), slices.Clone(cluster.Config(1-changing).Validators)
+		validators[changing].Next = private.Public().(ed25519.PublicKey)
+		must.Do(other.SetValidators(slices.Clone(validators)))
+		must.Do(cluster.Mesh(changing).SetKey(private))
+		meshtest.Await(t, "new connections", func() bool { return cluster.Mesh(1).Connections(0, mesh.Votes) > before+1 })
+		validators[changing].Key, validators[changing].Next = validators[changing].Next, nil
+		must.Do(other.SetValidators(validators))
+	}
+	awaitSharing(t, cluster)
 }

@@ -71,6 +71,24 @@ func New(t testing.TB, validators, followers int) *Cluster {
 	return c
 }
 
+// NewPairAmong is [New] for two validators that take themselves for the first of many. The others never answer.
+// A whole cluster of that size would use up a machine's ports within a few tests.
+func NewPairAmong(t testing.TB, validators int) *Cluster {
+	t.Helper()
+	c := New(t, 2, 0)
+	silent := c.listen()
+	t.Cleanup(func() { _ = silent.Close() })
+	for i := range c.configs {
+		for absent := len(c.configs); absent < validators; absent++ {
+			seed := sha256.Sum256(fmt.Append(nil, "node ", absent))
+			key := ed25519.NewKeyFromSeed(seed[:]).Public().(ed25519.PublicKey)
+			c.configs[i].Validators = append(c.configs[i].Validators, mesh.Validator{Key: key, Address: silent.Addr().String()})
+		}
+		c.Stop(i)
+	}
+	return c
+}
+
 // Config returns node i's configuration, from which a test can make an impostor or a twin.
 func (c *Cluster) Config(i int) mesh.Config { return c.configs[i] }
 
