@@ -33,6 +33,7 @@ func (x *Executor) needsRelief() bool {
 // relieve puts off a build while some validator asks for that, but no longer than the round lets it linger.
 func (x *Executor) relieve(ctx context.Context, round contract.Round) {
 	if last := x.builtAt.Load(); last != nil && x.standings.anySays(flagNeedsRelief, time.Now()) {
+		x.metrics.relieved.Inc()
 		wait.Sleep(ctx, min(reliefInterval-time.Since(*last), time.Until(round.Linger), time.Until(round.Deadline)-round.Budget.Build/2))
 	}
 	x.builtAt.Store(new(time.Now()))
