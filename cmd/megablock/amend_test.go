@@ -63,6 +63,18 @@ func TestAMistypedAddressOrKeyCannotHaltTheChain(t *testing.T) {
 	}
 }
 
+func TestLegsAreJoinedOnlyOnceTheProgramsTakeThem(t *testing.T) {
+	old := genesis.Charter{Format: genesis.Format4, Roster: genesis.Roster{{Name: "v", Power: 1, API: "http://v:2"}}, Applications: make([]genesis.Tenant, 1)}
+	next := old
+	next.SetJoinsLegs(0, true)
+	for _, joins := range []bool{false, true} {
+		all := networkStatus{{url: "http://v:2", GetStatusResponse: &apiv1.GetStatusResponse{Validator: "v", Applications: []*apiv1.ApplicationStatus{{Joins: joins}}}}}
+		if got := risks(&old, &next, old.Roster, all); (got == nil) != joins {
+			t.Errorf("a program that joins: %t, has the risks %q", joins, got)
+		}
+	}
+}
+
 func TestANewHomePrintsTheCallsThatReplaceAValidator(t *testing.T) {
 	source, home := config.Home(t.TempDir()), config.Home(t.TempDir())
 	succeed(t, quietly(t, source, "init"))

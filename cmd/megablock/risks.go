@@ -107,6 +107,13 @@ func risks(old, next *genesis.Charter, roster genesis.Roster, all networkStatus)
 					evm.IsInstance(t.Application) && slices.Contains(status.GetPrograms(), evmProgram))
 			})
 		}
+		// A queued payment waits for such a program, even if the council changes its mind.
+		if next.JoinsLegs(part) && !old.JoinsLegs(part) {
+			needQuorum("is known to have a program of "+t.Name+" that takes joined legs", func(slot int) bool {
+				apps := statusOf(slot).GetApplications()
+				return part < len(apps) && apps[part].GetJoins()
+			})
+		}
 		// One that cannot undo work has one program at a time, which is replaced only afterwards.
 		if part < len(old.Applications) && t.Rules != old.Applications[part].Rules && !t.SinglesOnly {
 			needQuorum(fmt.Sprintf("is known to have a program of %s with rules %d", t.Name, t.Rules), func(slot int) bool {

@@ -2,6 +2,6 @@
 
 Found by a model-run test, before any release. The kit took joined legs only without `App.Context`. But the charter remembers what the first release reported. So after an upgrade that set `Context`, anybody's keyed payment of two legs was queued as a single that no validator's program would take, and `joins off` came too late for it.
 
-**Fix.** The kit always takes joined legs, and makes their context from the item. A program without the kit can still drop the ability, or be given `joins on` without having it. Nothing but the reference warns of that.
+**Fix.** The kit always takes joined legs, and makes their context from the item. The command does not vote for `joins on` unless a quorum's programs have the ability. A program without the kit can still drop it, of which only the status warns.
 
-Test: `TestJoinedLegsHaveTheContextOfTheirBundle`.
+Tests: `TestJoinedLegsHaveTheContextOfTheirBundle`, `TestLegsAreJoinedOnlyOnceTheProgramsTakeThem`.

@@ -786,7 +786,9 @@ type ApplicationStatus struct {
 	Rules       uint64 `protobuf:"varint,8,opt,name=rules,proto3" json:"rules,omitempty"`
 	NewestRules uint64 `protobuf:"varint,9,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
 	// Whether the council has suspended it.
-	Suspended     bool `protobuf:"varint,10,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	Suspended bool `protobuf:"varint,10,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// Whether its program on this node takes joined legs.
+	Joins         bool `protobuf:"varint,11,opt,name=joins,proto3" json:"joins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -887,6 +889,13 @@ func (x *ApplicationStatus) GetNewestRules() uint64 {
 func (x *ApplicationStatus) GetSuspended() bool {
 	if x != nil {
 		return x.Suspended
+	}
+	return false
+}
+
+func (x *ApplicationStatus) GetJoins() bool {
+	if x != nil {
+		return x.Joins
 	}
 	return false
 }
@@ -1167,7 +1176,7 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\x04lock\x18\x06 \x01(\v2\x16.megablock.api.v1.VoteR\x04lock\"2\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x14\n" +
-	"\x05block\x18\x02 \x01(\tR\x05block\"\xd9\x03\n" +
+	"\x05block\x18\x02 \x01(\tR\x05block\"\xef\x03\n" +
 	"\x11ApplicationStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12\x16\n" +
@@ -1180,7 +1189,8 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\x05rules\x18\b \x01(\x04R\x05rules\x12!\n" +
 	"\fnewest_rules\x18\t \x01(\x04R\vnewestRules\x12\x1c\n" +
 	"\tsuspended\x18\n" +
-	" \x01(\bR\tsuspended\"{\n" +
+	" \x01(\bR\tsuspended\x12\x14\n" +
+	"\x05joins\x18\v \x01(\bR\x05joins\"{\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_CURRENT\x10\x01\x12\x0e\n" +
