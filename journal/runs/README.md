@@ -29,16 +29,20 @@
 - [losing-a-receipt](losing-a-receipt.md): Trying to lose a receipt, with real processes
 - [one-machine](one-machine.md): One machine, after terms and holdings
 - [other-systems](other-systems.md): Megablock beside Fabric-X and Cosmos at be37683
+- [overload-and-one-gateway](overload-and-one-gateway.md): Overload, the highest rate and one gateway, on a quiet machine
+- [payments](payments.md): Payments at the full rate
 - [returns-on-hundred-machines](returns-on-hundred-machines.md): Where a returning validator's time went, on 100 machines
 - [rush-again](rush-again.md): The door's workloads, after its late changes
 - [scripts-of-the-applications](scripts-of-the-applications.md): The scripts of the applications' finds, before and after
 - [seeds-after-be37683](seeds-after-be37683.md): Sweeps of the simulation before the second release
 - [seeds-after-the-fence](seeds-after-the-fence.md): New seeds, and the finds' scripts, after the fence
 - [speed-until-be37683](speed-until-be37683.md): Every timed run before the first release
+- [starved-voters](starved-voters.md): Starved voters, withholders and stalls, before and after heights in flight
 - [tests-at-35f00689](tests-at-35f00689.md): Tests at 35f00689, and of the fixes after it
 - [tests-at-720fe602](tests-at-720fe602.md): Tests at 720fe602, and of the fixes after it
 - [tests-at-9270abea](tests-at-9270abea.md): Tests at 9270abea, and of the fixes after it
 - [tests-of-format-4](tests-of-format-4.md): Tests of format 4 from the outside
+- [tests-of-heights-in-flight](tests-of-heights-in-flight.md): Tests of the heights in flight, and of what came with them
 - [tests-of-the-fixes-after-5083a1bd](tests-of-the-fixes-after-5083a1bd.md): New tests of 5083a1bd, and tests of the fixes that followed
 - [vector-bounds](vector-bounds.md): A second proof of the vector verifier's bounds
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes on 100 machines
