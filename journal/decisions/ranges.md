@@ -59,6 +59,9 @@ It sorts each unsaved height once for all calls. The first groups of buckets sho
 
 Serving writes still costs twice what it did. These are too many for eight replies, so each eighth is begun, given up, and served as halves.
 
+A declined range at first cost its asker as much of the serving rate as a chunk. While an application was down everywhere, each node sought eight ranges ten times a second, and had no share left for history. The simulation's seed 160 at eff3f89c showed it.
+It first looked like the fault of sharing by power, but failed with a higher floor too. A range that is declined now costs what any other request does.
+
 ## The check
 
 `TestNoEditOfAReplyGivesAFalseRange` flips bytes, cuts replies short, and gives each reply for every other range. A write that changes nothing is refused too, so that a peer cannot pad a true reply.

@@ -14,7 +14,7 @@ import (
 // Ranges are the calls that need [Info.Ranges].
 type Ranges interface {
 	// ExportRange returns a range with its proof, at a committed height, and keeps nothing for the asker.
-	// It fails with [ErrHeightNotKept] if it lacks either height.
+	// It fails with [ErrHeightNotKept] if it lacks either height, and with [ErrBadQuery] if it has given up after much work.
 	ExportRange(ctx context.Context, want ranges.Want) (RangeData, error)
 
 	// HeldRanges says at which height the application has each range. It precedes the other two calls,

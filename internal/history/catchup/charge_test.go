@@ -33,11 +33,13 @@ func TestNoRequestForHistoryIsFree(t *testing.T) {
 			patience time.Duration
 			least    int
 		}{
-			"next to nothing":   {request{kind: kindHave, height: 1}, time.Hour, requestCost},
-			"tiny batches":      {request{kind: kindBatches, height: 1}, time.Hour, requestCost + batches*(batchCost+len(format.Hash{}))},
-			"a range":           {request{kind: kindRange, height: 1}, time.Hour, exportCost + 3<<20},
-			"a chunk":           {request{kind: kindChunk, height: 1}, time.Hour, exportCost + 1<<20},
-			"a chunk, given up": {request{kind: kindChunk, height: 1}, exportCost*time.Second/perSecond + time.Second/2, exportCost + 1<<20},
+			"next to nothing":          {request{kind: kindHave, height: 1}, time.Hour, requestCost},
+			"tiny batches":             {request{kind: kindBatches, height: 1}, time.Hour, requestCost + batches*(batchCost+len(format.Hash{}))},
+			"a range that is not kept": {request{kind: kindRange, height: 1, since: 1}, time.Hour, requestCost},
+			"a range that is given up": {request{kind: kindRange, height: 1, since: 2}, time.Hour, requestCost + protocol.MaxChunkBytes},
+			"a range":                  {request{kind: kindRange, height: 1}, time.Hour, exportCost + 3<<20},
+			"a chunk":                  {request{kind: kindChunk, height: 1}, time.Hour, exportCost + 1<<20},
+			"a chunk, given up":        {request{kind: kindChunk, height: 1}, exportCost*time.Second/perSecond + time.Second/2, exportCost + 1<<20},
 		} {
 			server := newServer(Config{History: store, ServeRate: perSecond, Applications: []protocol.Application{slowExporter{}}}, newMetrics(nil, nil))
 			server.past.Charge(1, burstBytes)
@@ -53,6 +55,13 @@ func TestNoRequestForHistoryIsFree(t *testing.T) {
 	})
 }
 
-func (slowExporter) ExportRange(context.Context, ranges.Want) (protocol.RangeData, error) {
+func (slowExporter) ExportRange(_ context.Context, w ranges.Want) (protocol.RangeData, error) {
+	if w.Since > 0 {
+		return protocol.RangeData{}, []error{1: protocol.ErrHeightNotKept, 2: protocol.ErrBadQuery}[w.Since]
+	}
 	return protocol.RangeData{Data: make([]byte, 1<<20), Work: 2 << 20}, nil
+}
+
+func (slowExporter) Info(context.Context) (protocol.Info, error) {
+	return protocol.Info{Height: 1}, nil
 }

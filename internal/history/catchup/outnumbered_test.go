@@ -70,3 +70,24 @@ func TestSmallFaultyValidatorsLeaveAReplayEnoughOfTheServingRate(t *testing.T) {
 		})
 	}
 }
+
+func TestEveryPeerKeepsHalfAnEqualShareOfTheServingRate(t *testing.T) {
+	for _, powers := range [][]int64{{7, 1, 1, 1}, {1, 1, 1, 1}, {1, 90, 1, 1, 1, 1, 1}, {40, 30, 20, 5, 3, 1, 1}} {
+		g := historytest.Genesis(len(powers), 1, window)
+		for i, power := range powers {
+			g.Validators[i].Power = power
+		}
+		p, sum := newPeers(Config{Genesis: g, Network: crowdMember{}, Followers: listOf(1)}, nil), 0
+		for _, peer := range p.others() {
+			sum += p.weight(peer)
+		}
+		for _, peer := range p.others() {
+			if 2*len(powers)*p.weight(peer) < sum {
+				t.Errorf("among %v, peer %d has a weight of %d in %d", powers, peer, p.weight(peer), sum)
+			}
+		}
+		if follower := p.followers()[0]; powers[0] == 7 && 10*p.weight(follower) < 6*sum {
+			t.Errorf("the large validator's follower has a weight of %d in %d", p.weight(follower), sum)
+		}
+	}
+}

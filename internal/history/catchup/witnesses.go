@@ -148,16 +148,31 @@ func (p *peers) weigh(some map[mesh.Peer]bool) (power, rest int64) {
 	})
 }
 
-// weight returns a peer's claim on this node's serving rate. It goes by power, since the faulty may be most of the heads.
-// The followers together count as this node does, which has admitted them. Nobody has less than a quarter of an equal share.
+// weight returns a peer's claim on this node's serving rate. It goes by power, since the faulty may be most of the heads. The followers
+// together count as this node does, which has admitted them. Small claims are raised until each gets half an equal share, whoever else asks.
 func (p *peers) weight(peer mesh.Peer) int {
 	const whole = 1 << 20
-	roster, sharers := p.book.Now(), 1
-	if int(peer) >= len(roster) {
-		peer, sharers = p.network.Self(), max(len(p.followers()), 1)
+	roster, self, followers := p.book.Now(), p.network.Self(), max(len(p.followers()), 1)
+	unit := whole / float64(roster.Total())
+	claim := func(peer mesh.Peer) int {
+		sharers := 1
+		if int(peer) >= len(roster) {
+			peer, sharers = self, followers
+		}
+		if int(peer) >= len(roster) {
+			return 0
+		}
+		return int(unit*float64(roster.Power(int(peer)))) / sharers
 	}
-	power := roster.Sum(func(slot int) bool { return slot == int(peer) })
-	return max(int(whole*float64(power)/float64(roster.Total()))/sharers, whole/4/roster.Voters())
+	askers, least := slices.DeleteFunc(p.others(), func(other mesh.Peer) bool { return other == self }), whole
+	for range 12 { // Each round takes it at least half way down to the lowest that will do.
+		sum := 0
+		for _, asker := range askers {
+			sum += max(claim(asker), least)
+		}
+		least = sum/(2*max(len(askers), 1)) + 1
+	}
+	return max(claim(peer), least)
 }
 
 // whoHasPruned returns the peers that have said that their history starts above a height.

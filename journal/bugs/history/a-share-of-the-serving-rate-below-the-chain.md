@@ -39,8 +39,8 @@ But those four replies of 1,270 bytes every 0.85 s are exactly a quarter of the 
 
 **The mend.** The rate is now shared by power after all, with an answer to each objection.
 
-- The followers together count as much as the validator that has admitted them. In both seeds the follower so gets 70% of the rate, and needs 54%.
-- Nobody gets less than a quarter of an equal share, so a tiny validator is not starved. It does get less than before while a large peer keeps asking, but it has every honest validator to ask.
+- The followers together count as much as the validator that has admitted them. In both seeds the follower so gets 62% of the rate, and needs 54%.
+- Small claims are raised until each gets half an equal share, whoever else asks. That is what the simulation demands, and the first floor was only a quarter. So a tiny validator is not starved. It does get less than before while a large peer keeps asking, but it has every honest validator to ask.
 
 Adding an equal share to each peer's power was the first idea. By arithmetic that leaves the follower of seed 5508 only 47%.
 The test is no longer marked. It had no roster, so it now has one in which the honest validator has just over two thirds.
