@@ -46,6 +46,25 @@ Counting the bytes by kind showed three causes, which were mended together.
 
 A first rule allowed three renewals on their way for each missing range. A fetch that takes k times the logs' reach needs 2k for each, so a test on real stores never finished. Now only one missing range is guaranteed its place.
 
+## Real networks
+
+**Old against new, on a quiet machine of 32 cores.** The workload is `paged.json` at a tenth of its size and its full rate: 3 million accounts in 38 MiB, 30,000 transactions a second, four validators with four cores each, and `--window 160`.
+One is wiped after 15 s, and the load goes on for 28 s more. The commits ran alternately, and differ only in the way back, with its first three mends.
+
+| | Before | With ranges |
+|---|---|---|
+| Seconds until the wiped validator keeps up | 31.9, 27.2, 29.1 | 29.3, 28.7, 28.3 |
+| The three large states, each in seconds | 12.3 to 19.0 | 8.5 to 18.8 |
+| The p99 meanwhile, ms | 600, 555, 575 | 575, 590, 515 |
+
+So where the old way worked, ranges are no quicker, and cost the others no more. The returning validator's four cores set the pace, and its genesis comes first. All six runs count as failed, against a limit of 28 s that was only the phase's length.
+
+**A thin link and short logs,** once, on four busy cores for all: 2 million accounts in 26 MiB, 1,500 transactions a second, and `--retention 30s`, so the peers' logs reached 30 s. The wiped validator had 40 Mbit/s for its first 110 s.
+Its three large states came in 118, 119 and 146 s, which is four to five times the logs' reach. But it rejoined only after 159 s, against that run's limit of 130, and it fetched 659 MB in all, for states of about 400 MB by arithmetic.
+The excess was not traced. A dozen ranges for each of three applications take about 15 s on that link, which is half of the reach, so renewals may have expired while they waited.
+
+**So the goal of 1.3 times the state divided by the link is met only in the model above.** No real run has had more than 3 million accounts, a liar or a crash.
+
 ## Serving
 
 The first version compared the two trees by their hashes, and rewound through the log the buckets that it entered. It was simpler, and nobody had timed it. It cost 14 times what the old leap's pages had, so a peer now merges its log again, for one range at a time.
