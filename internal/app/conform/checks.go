@@ -106,22 +106,28 @@ func checkFlat(t *trial) {
 	t.same(got, want, "the flat form")
 }
 
-// checkJoins runs the sample calls as the legs of one single, and in another copy as a node would find that bundle: one more leg at a time.
+// checkJoins runs the sample calls as the legs of one single, and in another copy as a node would find that bundle: one more leg at a time,
+// each with its context if the program asks for that.
 func checkJoins(t *trial) {
 	a, b := t.start("a"), t.start("b")
 	t.skipUnless(a.began.Joins, "it does not take joined legs")
 	samples := slices.Concat(t.Calls, t.Calls)[:min(2*len(t.Calls), format.MaxLegs)]
 	for _, calls := range [][][]byte{samples, {t.Calls[0], garbage[0]}} {
 		joined, bundle := protocol.Item{Sender: t.Sender, Single: true}, protocol.Item{Sender: t.Sender}
+		var told format.Context
 		for _, call := range calls {
 			joined.Legs = append(joined.Legs, protocol.Leg{Call: call})
+			told.Legs = append(told.Legs, format.SignedLeg{Leg: format.Leg{App: a.began.Name, Call: call}, Actor: t.Sender})
 		}
 		var (
 			want  protocol.ExecuteResponse
 			purse format.Purse
 		)
-		for _, call := range calls {
+		for i, call := range calls {
 			bundle.Legs = append(bundle.Legs, protocol.Leg{Call: call, Purse: purse})
+			if told.Leg = i; a.began.Context {
+				bundle.Legs[i].Context = told.Append(nil)
+			}
 			if want = a.execute(t.request(a.began.Version, 1, []protocol.Item{bundle})); want.Results[0].Code != "" {
 				break
 			}
