@@ -36,6 +36,7 @@ A proposer that put off its cut by the time that its last blocks had waited with
 ## What was tested
 
 With first prevotes on, the simulation passed over 2,000 seeds here. Some 800 of them have long links, and strike a steady stream of heights at a random moment with restarts, power losses, wipes and old disks. 24 more changed the roster 93 times.
+Of about 1,000 further seeds with long links, two failed: [a return over slow links](../bugs/consensus/return-over-slow-links-at-short-heights.md), which is open.
 It catches four planted bugs in the new rules within 31 seeds each. The rule that a first polka needs the validator's own verdict has a scripted test only, since no world steals node keys.
 No model covers the choice of round 0's proposer, and nobody but its author has tried to fork the design, halt it or keep a term.
 
