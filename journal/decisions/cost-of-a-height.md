@@ -33,12 +33,38 @@ Under a flood, a height can be no shorter than ordering, the longest segment and
 - **A goroutine for a call grows its stack once.** Growing it by steps was a tenth of the node on small heights.
 - **A proposer without work waits for some,** so an idle chain makes eight heights a second.
 
-The shares above are from profiles on a crowded machine. On the quiet one, the flood ran at 404,000 a second without the merges, in a single run, against 374,000 and 375,000.
+The shares above are from profiles on a crowded machine. **On the quiet one, the flood shows none of these gains beyond its noise.**
+Here are three rounds of 45 heights of 30,000, in thousands a second on 16 cores. Each row includes those above it. A dash is a run that the time limit cut off.
+
+| | | | |
+|---|---|---|---|
+| One height at a time | 319 | 397 | 341 |
+| Heights in flight | 348 | 396 | 342 |
+| No merges in the kit | 369 | 346 | 345 |
+| Commits, IDs and the build's end | 384 | 353 | 353 |
+| Steps beside hashing | – | 360 | – |
+| *Not kept:* every change, with 8 threads for an application | 396 | 361 | 398 |
+| *Not kept:* every change, with three times the rehearsal's intake | 397 | 367 | 409 |
+| Every change, with joined legs and the rows' tree (9f6cb558) | 432 | 359 | 402 |
+| Every change, on 32 cores | 303 | 350 | 381 |
+
+So the median is 402,000, about that of ee4f8228 on another day, and **32 cores are no faster than 16.** Every run kept between 7.5 and 8.8 cores busy, at 10 to 16 µs in the node for a transaction.
+
+`BenchmarkHeight`, in milliseconds, before and after the changes. Four such runs shared the machine, which makes them slower than the first table's.
+
+| Transactions | Build, p50 | Verify, p50 | Voter's node, CPU |
+|---|---|---|---|
+| 1,500, before | 14.1, 13.9, 11.5 | 10.0, 9.7, 9.3 | 16.8, 16.6, 15.6 |
+| 1,500, after | 13.2, 13.2, 10.7 | 8.8, 8.7, 9.3 | 15.8, 15.4, 17.2 |
+| 5,000, before | 35.6, 28.1, 22.3 | 21.7, 21.4, 22.0 | 33.6, 32.6, 34.4 |
+| 5,000, after | 33.6, 26.0, 20.3 | 19.2, 18.7, 19.9 | 28.3, 30.3, 29.1 |
+
+A build is 5 to 9% shorter in every pair, and the verification of 5,000 is a tenth shorter. A height's fixed cost has hardly moved.
 
 ## Wrong guesses
 
-- We expected heights in flight to raise the flood by themselves. They left it at 375,000, with half of 16 cores idle: the kit's merges took what the overlap gave.
-- The benchmark held all its cuts on the heap, so the collector let the heap double and each height touched fresh pages. Much of the node's 12.6 µs was page faults that a validator does not have. The cuts are now off the heap.
+- We expected heights in flight to raise the flood by themselves. They did not, and half of 16 cores stayed idle. We blamed the kit's merges, but removing them gained nothing that shows.
+- The benchmark held all its cuts on the heap, and a crowded machine's profile was full of page faults. We took those for much of the node's 12.6 µs. With the cuts off the heap it still takes about 12.
 - One thread for an idle application saves nothing.
 
 ## Left undone
@@ -49,4 +75,4 @@ The shares above are from profiles on a crowded machine. On the quiet one, the f
 | The commit in the next call | An eighth of the fixed cost | It changes the protocol, and reads would trail by a height. |
 | Flat passes for bundles | About 6% of the serial path | Time. |
 | Ordering before the build | 4 ms of 36 | Order depends on the header's time and on the parent's whole manifest. |
-| The exchange's markets in parallel | The largest part of the flood's gap | Its segment's transactions share accounts. |
+| The exchange's markets in parallel | Perhaps the largest part of the flood's gap. Profile on a quiet machine first. | Its segment's transactions share accounts. |
