@@ -64,5 +64,8 @@ A height no longer waits for its build, and takes 130 to 140 ms. The default is 
 as their votes, and nearer ones do not spend their CPU on tiny blocks. On 100 validators it gives a p99 of 510 ms for 44.8 µs a transaction,
 against 1,450 ms for 31.7 µs with one-second blocks. A lane's batch period now follows the number of validators, and hardly the interval.
 
-With [three heights in flight](tentative-heights.md) the default is 50 ms. A proposer that has nothing to order or settle waits until 125 ms have passed, so an idle chain stores no more than it did.
-The window stays a minute, which is now 1,200 heights. [The cost of a height](cost-of-a-height.md) has what twenty a second take.
+With [three heights in flight](tentative-heights.md) we made 50 ms the default. A proposer that has nothing to order or settle waits until 125 ms have passed, so an idle chain stores no more than it did.
+The window stays a minute, which is then 1,200 heights. [The cost of a height](cost-of-a-height.md) has what twenty a second take.
+
+We took that default back. [On 100 machines](../runs/heights-in-flight-on-100-machines.md) the heights took 112 ms all the same, and the calm p99 was 530 ms against 418 with an interval of 125.
+At 50 ms [a return over slow links](../bugs/consensus/return-over-slow-links-at-short-heights.md) can also fail to end, and [starved voters](../runs/starved-voters.md) fare worse. It can be the default once those are mended and it wins among 100.
