@@ -149,13 +149,21 @@ func TestAValidatorReplacesItsKeysWhileAnotherIsDown(t *testing.T) {
 	wantOneRun(c.Nodes...)
 
 	t.Log("keys that come late have it open itself again, which must not pass for a reboot: beside an absent quarter that waits for an operator")
-	rotate, waiting, hidden := nextKeys(v), v.Home.Successor().NodeKeyFile(), v.Home.Path("hidden.key")
-	Check(t, os.Rename(waiting, hidden))
-	c.pass(rotate)
-	Await(t, "the keys to retire", func() bool { return strings.Contains(v.Logs(), "destroy its keys") })
-	Check(t, os.Rename(hidden, waiting))
-	c.awaitStart(c.Client.Charters()[len(c.Client.Charters())-1])
-	c.awaitSignature(v)
+	// If its peers drop it before it has seen the last height of its keys, it can still take up the new ones in place. It must vote either way.
+	for late := 0; late < 5 && !strings.Contains(v.Logs(), "opening the node again"); late++ {
+		retired := strings.Count(v.Logs(), "destroy its keys")
+		rotate, waiting, hidden := nextKeys(v), v.Home.Successor().NodeKeyFile(), v.Home.Path("hidden.key")
+		Check(t, os.Rename(waiting, hidden))
+		c.pass(rotate)
+		Await(t, "the keys to retire", func() bool { return strings.Count(v.Logs(), "destroy its keys") > retired })
+		Check(t, os.Rename(hidden, waiting))
+		c.awaitStart(c.Client.Charters()[len(c.Client.Charters())-1])
+		c.awaitSignature(v)
+		Await(t, "the keys to be put in place", func() bool {
+			_, err := os.Stat(v.Home.Successor().ConsensusKeyFile())
+			return err != nil
+		})
+	}
 	WantText(t, v.Logs(), "opening the node again")
 }
 

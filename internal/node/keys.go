@@ -49,7 +49,7 @@ func (n *node) followKeys(ctx context.Context) (err error) {
 				return errNewKeys
 			}
 			n.key.Store(new(taken))
-			taken = nil
+			taken, told = nil, false
 			n.log.Info("the charter has replaced this validator's keys by those that were waiting")
 		case !told: // It goes on, since the others may yet need its last votes.
 			told = true
