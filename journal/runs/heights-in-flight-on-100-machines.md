@@ -6,3 +6,53 @@ Do three heights in flight, 50 ms apart, shorten a receipt's wait among 100 vali
 Four validators on one machine say that they do. But 100 validators send 25 times the votes to each machine, now at up to three times the rate, and their quorum has a tail of slow machines. One machine shows neither.
 
 The smallest cluster that answers it is that of [the first table](where-the-time-goes.md): 100 validators of eight cores in four regions, and eight generators. It runs `onset.json` once.
+A second, shorter run on the same machines has an interval of 125 ms, to show what the short interval gains by itself.
+
+## The answer
+
+**Heights in flight help a little in calm, the short interval does not, and under faults the wait is no better or far worse.** Calm still waits for the next cut. Under faults every vote still waits for whichever needed machine has just lost its cores.
+
+These are single runs of b165c8c05, for 155 core-hours together. `trial` found no wrong answer, but calls both "not run": it could not audit several validators at the end, and in the first run one generator lost up to 71% of its time to its host.
+That voids the first run's `paused` and `waking` at least in part. The hosts were also worse than for the first table: 32 to 38 validators lost 15% of their time or more in calm, against 21. So the column of ee4f8228 is no fair comparison.
+
+| p50, p99 in ms | ee4f8228, other machines | 50 ms | 125 ms | The workload's limit |
+|---|---|---|---|---|
+| Calm, 30,000 a second | 330, 494 | 304, 530 | 298, 418 | 350 |
+| A third paused | 550, 1,065 | 460, 4,780 | 545, 1,165 | 800 |
+| They wake | | 326, 2,120 | | 800 |
+| A third withholds | 590, 1,580 | **2,680, 8,850** | | 800 |
+| Calm, 100,000 a second | 468, 685 | 402, 1,010 | | 450 |
+| A region killed, at that rate | | 420, 610 | | 800 |
+| It returns | | 394, 590 | | 800 |
+
+| Where the time goes | Calm, 125 ms | Paused, 125 ms | Calm, 50 ms | Withheld, 50 ms | 100,000 a second, 50 ms |
+|---|---|---|---|---|---|
+| The limit, counted as before | 170 | 170 | 170 | 210 | 180 |
+| A height, in ms | 126 | 149 | 112 | 317 | 144 |
+| *ms from the start of a build until half, 90% and all had:* | | | | | |
+| The proposal sent | 26 | 25 | 28 | 55 | 82 |
+| The proposal | 70, 84, 152 | 66, 82, 136 | 77, 85, 153 | 104, 130, 241 | 129, 143, 235 |
+| Their prevote sent | 72, 102, 184 | 71, 103, 233 | 80, 98, 180 | 110, 199, 440 | 139, 179, 262 |
+| Their precommit sent | 120, 134, 177 | 257, 275, 349 | 128, 137, 175 | 388, 441, 486 | 193, 207, 246 |
+| The certificate | 166, 179, 313 | 364, 377, 472 | 174, 181, 314 | 502, 584, 683 | 242, 253, 363 |
+| The height applied | 170, 185, 626 | 367, 381, 534 | 178, 189, 651 | 511, 601, 1,769 | 248, 272, 55,225 |
+| The typical receipt's wait before its build | 128 | 178 | 126 | 2,169 | 154 |
+| *The median machine's eight cores:* | | | | | |
+| In programs | 12% | 12% | 13% | 13% | 26% |
+| In the kernel | 14% | 14% | 16% | 15% | 21% |
+| Waiting for the disk | 0.4% | 0.4% | 0.5% | 0.3% | 0.5% |
+| Taken by the host | 9% | 11% | 8% | 7% | 8% |
+| Idle otherwise | 64% | 63% | 63% | 65% | 45% |
+| Last places held by machines that lost 15% or more | 94% | 78% | 77% | 38% | 90% |
+
+The method is that of the first table.
+
+## What follows
+
+1. **The short interval hardly took effect.** Heights took 112 ms. With a third of the hosts slow, some validator nearly always lags, and proposers then lengthen heights for it. We took back the default of 50 ms.
+2. **With a third paused, the slowest needed machine counts twice in each height,** once for each vote. The median validator prevotes at 71 ms and has the certificate at 364, where two trips take 80. Heights in flight keep the interval at 149 ms, but each still pays for both tails.
+3. **Withholding is a regression,** and the first thing to mend. Most of its wait passes before the build.
+4. **At 100,000 a second the build takes 82 ms,** and one starved validator fell a minute behind.
+5. Paused and killed validators took 30 and 51 s to rejoin in the first run, and several were still fetching skipped heights at the end of both.
+
+**A wrong guess.** Four validators on one machine had shown a calm p99 of 280 ms at 50 ms heights, and we expected 100 to follow.
