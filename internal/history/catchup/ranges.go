@@ -173,7 +173,14 @@ func (i *importer) follow(ctx, offer context.Context, plan *ranges.Plan, base fo
 // certificate returns a function that gets a height's certificate, once for all its ranges.
 func (c *courier) certificate(height format.Height) func() (*certificate.Certificate, error) {
 	if c.certificates[height] == nil {
-		c.certificates[height] = sync.OnceValues(func() (*certificate.Certificate, error) { return c.source.certificate(c.seeking, height) })
+		// Those who wait do so on a channel. Waiting on a lock, as in [sync.OnceValues], would stop the clock of a test in fake time.
+		turn := make(chan struct{}, 1)
+		once := sync.OnceValues(func() (*certificate.Certificate, error) { return c.source.certificate(c.seeking, height) })
+		c.certificates[height] = func() (*certificate.Certificate, error) {
+			turn <- struct{}{}
+			defer func() { <-turn }()
+			return once()
+		}
 	}
 	return c.certificates[height]
 }
