@@ -39,3 +39,7 @@ on validators that built the tree, on one that verifies whole lines at once and 
 
 Nine bugs were planted by hand, one at a time: IDs, payers or keys seen only through the last ancestor, only its tasks run, its batches cut again, orphans kept, no wait for the parent, an undecided segment run, and none run on an undecided base.
 The tests caught eight. The last still made progress, by the reports of others, so its test now has a validator that hears none.
+
+The simulation's plant of an early build kept on another megablock escaped 2,000 seeds when it was first aimed at this design. The height that it kept still named the rival as its parent,
+so `awaitRound` refused every round on it: the node stalled, and broke no promise. The plant now gives the height the decided block's name too, and leaves it the rival's roots and orderings.
+It is hunted among the forgers' seeds, where 20 of 586 caught it by a vote for a wrong root.
