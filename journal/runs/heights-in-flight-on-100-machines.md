@@ -51,8 +51,21 @@ The method is that of the first table.
 
 1. **The short interval hardly took effect.** Heights took 112 ms. With a third of the hosts slow, some validator nearly always lags, and proposers then lengthen heights for it. We took back the default of 50 ms.
 2. **With a third paused, the slowest needed machine counts twice in each height,** once for each vote. The median validator prevotes at 71 ms and has the certificate at 364, where two trips take 80. Heights in flight keep the interval at 149 ms, but each still pays for both tails.
-3. **Withholding is a regression,** and the first thing to mend. Most of its wait passes before the build.
+3. **Withholding is far worse than in the first table,** and the first thing to mend. Most of its wait passes before the build.
 4. **At 100,000 a second the build takes 82 ms,** and one starved validator fell a minute behind.
 5. Paused and killed validators took 30 and 51 s to rejoin in the first run, and several were still fetching skipped heights at the end of both.
+
+## The causes
+
+These come from the machines' logs and records. Times are seconds into the first run.
+
+- **`withhold`.** The honest decided nothing from 90.3 to 95.1. The quorum needed one validator whose host took over half of its time, and which had trailed by 5 to 67 heights since its pause. Its last 24 heights took 6 s, and two of them 2.1 and 1.5 s with nothing to do.
+  We infer that withholders held those requests: a model of the fetcher's scheduler with 31 of 99 peers silent has waits of up to 3.4 s. Three spare requests in place of one did not shorten its worst case.
+  The next two heights then lost round 0, for 3 s more. Nothing shows that heights in flight caused the stall, but blocks did queue three deep, and the timeouts had grown with that queue.
+- **`calm` and `paused`.** Without the starved generator their p99s are 424 and 1,025 ms. Proposers lengthened 183 of 223 heights in calm.
+- **`waking`** has 2,060 ms without that generator too. Two woken validators led most heights for 3 s, and drew 650 complaints of batches left out. They probably cut without the lanes that they still lacked.
+- **`busy`** has two spikes: the end of the rise, and one proposer whose builds took up to 470 ms. Otherwise each 2 s has a p99 of 505 to 735 ms.
+- **The slow returns** are two starved validators. Most were level within 5 s of the pause, and 9 to 19 s of the kill.
+- **The audit** probably ran out of time in `trial` itself, which sorts all rows once for each validator under the checker's lock. One such sort takes 1.2 s for 300,000 rows.
 
 **A wrong guess.** Four validators on one machine had shown a calm p99 of 280 ms at 50 ms heights, and we expected 100 to follow.
