@@ -2,7 +2,7 @@
 
 ## The problem
 
-A validator that is fed by peers should take 0.55 of `ee4f8228`'s CPU with IFMA, and 0.7 with AVX2. **That is missed:** it takes 0.68 to 0.71 with IFMA. The goal for one gateway, 250,000 a second through one validator, is met on twelve cores.
+A validator that is fed by peers should take 0.55 of `ee4f8228`'s CPU with IFMA, and 0.7 with AVX2. **That is missed:** it takes 0.68 to 0.71 with IFMA. The goal for one gateway, 250,000 a second through one validator, is met on twelve cores with four clients. Both figures are with heights of 125 ms. With heights of 50 ms, such a validator takes 1.1 to 1.3 times `ee4f8228`'s CPU with AVX2.
 [The runs](../runs/overload-and-one-gateway.md) have the figures of whole networks. This entry says where the time goes, and what each change gained.
 
 ## The roofline

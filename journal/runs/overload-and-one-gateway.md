@@ -43,3 +43,27 @@ With their phases cut to between 8 and 18 s, on four validators of four cores an
 
 On a crowded Intel machine (yardstick 98 to 105), two validators of one core each had 9,000 a second in heights of a second, and one took every client. In three runs in turn, the other took 47, 46 and 46 under `ee4f8228`, and 34, 33 and 33 at `6f13f45d`.
 About 12 of each is the same at any rate.
+
+## At `563cf9f9`, with heights of 50 ms
+
+All the runs above had heights of 125 ms. These ran in turn with `ee4f8228`, on four validators of six cores, and none waited over 5 s for the host. **Short heights have used up the savings of CPU, and some of the rate.**
+
+| Offered | `ee4f8228`: settled | p99, ms | CPU | New: settled | p99, ms | CPU |
+|---|---|---|---|---|---|---|
+| 80 at one validator; the others' CPU | 76, 77, 75 | 505, 525, 550 | 26, 27, 30 | 76, 78, 76 | 448, 448, 444 | 34, 31, 32 |
+| 140, and 160 | 136, 133, 133 | 555, 570, 610 | 31, 29, 32 | 151, 153, 153 | 590, 720, 690 | 29, 29, 30 |
+| 200 | | | | 152, 178, 161 | 2,120, 1,015, 2,480 | 34, 27, 31 |
+| 225 | | | | 158, 166, 129 | never, 2,400, never | 33, 30, 40 |
+
+`ee4f8228` was not taken beyond 140, so the highest rate within a second is at most 1.15 times its own. At 200 and 225 the clients hedged up to 188,000 admitted transactions in a phase, since a crowd begins only once validators refuse. The generator then had seven of its eight cores busy.
+
+One client with one stream, without delay between regions, settled 187 of 200 through one validator of twelve cores, at a p99 of 482 ms. At 250 it settled 155 and 173, and many of its attempts had no reply in time. That was one run, and the cause was not sought.
+
+`rush-traitor.json`, with phases of 8 to 14 s and without its last, passed three times of three on four validators of four cores:
+
+| p99, ms | `few` | `crowd` | `fat` |
+|---|---|---|---|
+| Bystanders, against 800 | 545, 450, 540 | 750, 645, 655 | 378, 374, 372 |
+| Traders, against 1,000 | 575, 454, 550 | | 384, 376, 368 |
+
+Short heights came between its failure and these runs, so they do not show what the changes to the rescue gain by themselves.
