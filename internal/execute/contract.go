@@ -138,6 +138,9 @@ type Source interface {
 	// Secured reports whether the heights that the node fetched to catch up would survive a
 	// power loss. It is first called once the node has caught up, and must not block.
 	Secured() bool
+
+	// SyncThrough makes history durable, unless it is so already up to height.
+	SyncThrough(height format.Height) error
 }
 
 // History is the executor's durable state. A failed write is fatal.

@@ -269,3 +269,30 @@ func TestAnUndecidedSegmentIsConfirmedOnlyOnceItIsDecided(t *testing.T) {
 		}
 	})
 }
+
+// An engine that has jumped lacks some certificates, and the executor can verify above heights that it has not applied.
+func TestNoBlockIsAcceptedUntilTheCertificatesThatTheEngineLacksAreSynced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		skipped := c.extend(nil, 0, 1)
+		tip := c.extend(skipped, 0, 1)
+		above := c.extend(tip, 0)
+		accepts := func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			round := c.roundOn(tip, 0)
+			round.Lacks = skipped.Height
+			return c.nodes[1].Verify(ctx, round, above.Encode())
+		}
+		if accepts() {
+			t.Error("it accepts, though the skipped height is not in its history")
+		}
+		c.commit(skipped.Manifest)
+		if c.unsecured.Store(true); accepts() {
+			t.Error("it accepts, though a power loss would take the skipped height")
+		}
+		if c.unsecured.Store(false); !accepts() {
+			t.Error("it refuses, though the skipped height is synced")
+		}
+	})
+}

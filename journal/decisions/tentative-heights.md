@@ -31,6 +31,8 @@ That is three in flight, and one or two that are decided and on their way throug
 - The lanes promised to keep data for a proposal four heights above the last ordered one. That is now six. They also keep ten transcripts of a proposer, where four would have been pushed out before their heights were applied.
 - A proposer's allowance of bytes was reset at each decision. It now keeps what was named for the heights that are still undecided.
 - The kit merged the layers of all undecided heights before each draft. We did not foresee that, and found it in a profile: see [the cost of a height](cost-of-a-height.md).
+- A validator that has jumped must sync the certificates that it skipped before it accepts a block. The feed did so when it handed over the newest height, which every verification used to wait for.
+  One on tentative heights does not, and seed 5412 of the simulation voted with a skipped certificate unsynced. The engine now names the highest that it lacks, and `Verify` waits until history has synced that.
 
 ## Tests
 

@@ -204,6 +204,17 @@ func (s *store) height() format.Height {
 	return s.top
 }
 
+// lacks returns the highest height below the tip that is not held, or zero.
+func (s *store) lacks() format.Height {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	height := s.top
+	for s.held[height] != nil {
+		height--
+	}
+	return height
+}
+
 // tip returns the highest certificate, or nil at the genesis.
 func (s *store) tip() *certificate.Certificate {
 	s.mu.Lock()

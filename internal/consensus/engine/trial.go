@@ -42,6 +42,7 @@ func (s *session) try(depth int, block *heldBlock) {
 	}
 	round := s.roundAt(f, turn, proposer)
 	round.HeaderTime, round.Valid = block.Time.UnixMilli(), s.inbox.valid(f.height).is(block.name)
+	round.Lacks = s.store.lacks()
 	p, _ := s.inbox.proposal(turn)
 	round.Polka = round.Valid || p != nil && p.Polka != nil && p.Block == block.name
 

@@ -134,6 +134,7 @@ func (s *stage) Publish(transcript []byte)              { s.transcript = transcr
 func (s *stage) Ordered(format.Height, []*format.Batch) {}
 func (s *stage) LeftOut([]*format.Batch) time.Time      { return time.Time{} }
 func (s *stage) WrittenFor(mesh.Peer) int               { return 0 }
+func (s *stage) SyncThrough(format.Height) error        { return nil }
 func (s *stage) Secured() bool                          { return true }
 func (s *stage) Newest() format.Height                  { return format.Height(s.newest.Load()) }
 
