@@ -20,6 +20,14 @@ It ran three of the engine's tests, one of them also with edits. It ran neither 
 | `conform`'s flaw "takes any chunk" | It has moved to ranges. No flaw now shows that `checkSnapshots`, which applications without ranges still get, notices one that takes garbage. | Plant it in both. |
 | `TestWritesThatNoApplicationCouldMakeAreRefused` | Its writes do not lead to the root, so they are refused whether or not their keys and lengths are checked. It now shows only that none causes a panic. | Give each the root that it leads to. |
 
+These rows have since been mended, in the tests alone:
+
+- `TestNoTermLastsOverTenSeconds` also runs at a delay of 1.5 s, and takes the builder from the certificate. The longest term takes 9 s, and 12 s with the limit on tenure taken out.
+- `TestAValidatorThatMissesOneTranscriptGoesOnVoting` allows one missed height again, and the silent sender is a known issue. The old count gave one or two by chance, since it took a verdict 80 ms after the decision for a vote. Such a verdict no longer counts, so the bug shows in every run. Three missed heights, or a pause over 420 ms, still fail.
+- The three tests of wasted turns count passed ones too. No bug was planted to try them.
+- `TestWritesThatNoApplicationCouldMakeAreRefused` also offers the store's own key, a long key and a long value with the roots that they lead to. It fails with either check taken out. An empty key and a cut entry lead to no root.
+- `TestAnApplicationWithoutRangesThatTakesAnyChunkIsFound` plants that flaw for `checkSnapshots`.
+
 The engine's tests in a town and five tests of real processes are pinned at 125 ms, which keeps them as they were. That is the default again, but a council may choose 50 ms, which they do not cover.
 Their author reports that at 50 ms one case trails in its commits, and that `TestATraitorsRequestsCannotKeepAValidatorFromCatchingUp` had not finished after five minutes on a crowded machine.
 

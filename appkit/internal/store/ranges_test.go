@@ -251,6 +251,29 @@ func TestWritesThatNoApplicationCouldMakeAreRefused(t *testing.T) {
 			t.Errorf("%s is taken", name)
 		}
 	}
+
+	// Each of these leads to the root that it is checked against, so only its key or its length can refuse it. No tree can hold an empty key.
+	offer := func(key, value string) error {
+		r.store.stage.release()
+		r.store.stage.drop(func(*parcel) bool { return true })
+		must.Get(r.store.HeldRanges())
+		root := r.states[trialHeight].with(model{key: value}).root()
+		_, err := r.store.ImportRange(ranges.Want{Height: rangeHeights, Since: trialHeight}, root, trie.AppendEntry(slices.Clone(none), []byte(key), []byte(value)))
+		return err
+	}
+	longestKey, longestValue := strings.Repeat("k", trie.MaxKeyBytes), strings.Repeat("v", trie.MaxValueBytes)
+	if err := offer(longestKey, longestValue); err != nil {
+		t.Fatalf("the largest sound write gives %v", err)
+	}
+	for name, write := range map[string][2]string{
+		"the store's own key": {proof.AnchorKey, "value"},
+		"a long key":          {longestKey + "k", "value"},
+		"a long value":        {"key", longestValue + "v"},
+	} {
+		if err := offer(write[0], write[1]); !errors.Is(err, protocol.ErrBadChunk) {
+			t.Errorf("%s with its own root gives %v", name, err)
+		}
+	}
 }
 
 // Each height rewrites one large record, so the log is far larger than the net writes between any two.

@@ -110,6 +110,34 @@ func (f flawed) ImportRange(ctx context.Context, want ranges.Want, root format.H
 	return tooLarge, err
 }
 
+// A chunked application has no ranges, and snapshots of one chunk.
+type chunked struct{ flawed }
+
+func (c chunked) Info(ctx context.Context) (protocol.Info, error) {
+	info, err := c.flawed.Info(ctx)
+	info.Snapshots, info.Ranges = true, false
+	return info, err
+}
+
+func (c chunked) Export(ctx context.Context, height format.Height, _, _ int) (protocol.Chunk, error) {
+	reply, err := c.ExportRange(ctx, ranges.Want{Height: height})
+	return protocol.Chunk{Data: reply.Data, Count: 1}, err
+}
+
+func (c chunked) Import(ctx context.Context, height format.Height, root format.Hash, chunk []byte) (protocol.ImportProgress, error) {
+	missing := protocol.ImportProgress{Missing: []int{0}}
+	if _, err := c.HeldRanges(ctx); err != nil || chunk == nil {
+		return missing, err
+	}
+	if _, err := c.ImportRange(ctx, ranges.Want{Height: height}, root, chunk); err != nil {
+		if errors.Is(err, protocol.ErrBadChunk) && c.flaw == "takes any chunk of a snapshot" {
+			err = nil
+		}
+		return missing, err
+	}
+	return protocol.ImportProgress{Done: true}, c.CommitRanges(ctx, height, root)
+}
+
 // findings checks a counter that is written on the kit, but for a flaw.
 func findings(t *testing.T, flaw flaw, purse ...format.Coin) map[string]conform.Finding {
 	counter := appkit.App{Name: "counter", Run: appkit.Methods{"add": appkit.Method(func(leg *appkit.Leg, n uint64) error {
@@ -135,7 +163,11 @@ func findings(t *testing.T, flaw flaw, purse ...format.Coin) map[string]conform.
 				options.Dir = ""
 			}
 			host, err := appkit.Open(counter, options)
-			return flawed{host, flaw, new(sync.Map)}, sync.OnceFunc(func() { host.Close() }), err
+			var app protocol.Application = flawed{host, flaw, new(sync.Map)}
+			if flaw == "has no ranges" || flaw == "takes any chunk of a snapshot" {
+				app = chunked{app.(flawed)}
+			}
+			return app, sync.OnceFunc(func() { host.Close() }), err
 		},
 	}, func(f conform.Finding) { found[f.Check] = f })
 	return found
@@ -173,6 +205,16 @@ func TestAnApplicationThatNeverSavesIsFound(t *testing.T) {
 // It says that it cannot undo work, and yet runs the heights before its rules, which other copies have run by the earlier ones.
 func TestAnApplicationThatRunsItsEarlierProgramsBacklogIsFound(t *testing.T) {
 	if f := findings(t, "runs a backlog")["rules"]; f.Verdict != conform.Failed {
+		t.Error(f)
+	}
+}
+
+func TestAnApplicationWithoutRangesThatTakesAnyChunkIsFound(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	if f := findings(t, "has no ranges")["snapshots"]; f.Verdict != conform.Passed {
+		t.Errorf("without the flaw: %v", f)
+	}
+	if f := findings(t, "takes any chunk of a snapshot")["snapshots"]; f.Verdict != conform.Failed || !strings.Contains(f.Detail, "Import of garbage") {
 		t.Error(f)
 	}
 }

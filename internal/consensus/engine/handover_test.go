@@ -32,8 +32,8 @@ func TestAHandoverCostsNoRound(t *testing.T) {
 			if !a.within(3*a.genesis.BlockInterval.Duration/2, func() bool { return heir.Newest() >= height }) {
 				t.Fatalf("the roster starts at height %d, and %d is late", start, height)
 			}
-			if round := must.Get(heir.Certificate(height)).Round; round != 0 {
-				t.Errorf("the roster starts at height %d, and %d is decided in round %d", start, height, round)
+			if wasted := wastedTurns(heir.Engine, must.Get(heir.Certificate(height))); wasted != 0 {
+				t.Errorf("the roster starts at height %d, and %d is decided after %d wasted turns", start, height, wasted)
 			}
 		}
 	})
@@ -63,8 +63,8 @@ func TestADeadValidatorThatIsRemovedCostsNobodyAWait(t *testing.T) {
 			if tip := s.Newest(); !a.within(interval*3/2, func() bool { return s.Newest() > tip }) {
 				t.Fatalf("height %d is late", tip+1)
 			}
-			if c := must.Get(s.Certificate(s.Newest())); c.Round > 0 {
-				t.Errorf("height %d is decided in round %d", c.Height, c.Round)
+			if c := must.Get(s.Certificate(s.Newest())); wastedTurns(s.Engine, c) > 0 {
+				t.Errorf("height %d is decided after a wasted turn, in round %d", c.Height, c.Round)
 			}
 		}
 		if warnings := s.Status().Warnings; warnings != nil {

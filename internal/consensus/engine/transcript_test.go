@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -77,7 +78,9 @@ func TestAValidatorThatMissesOneTranscriptGoesOnVoting(t *testing.T) {
 
 				first := w.nodes[1].Height() + 1
 				m.armed.Store(true)
+				decided := map[format.Height]time.Time{} // when another validator was last seen without it
 				for w.nodes[1].Height() < first+20 {
+					decided[w.nodes[1].Height()+1] = time.Now()
 					if status := w.seats[0].Status(); !status.Voting {
 						t.Fatalf("it does not vote at height %d: %s", status.Height, status.Reason)
 					}
@@ -92,18 +95,26 @@ func TestAValidatorThatMissesOneTranscriptGoesOnVoting(t *testing.T) {
 					pause  time.Duration
 				)
 				for height := first - 1; height < first+20; height++ {
-					if at, ok := m.accepted.Load(height); ok {
+					at, ok := m.accepted.Load(height)
+					if ok {
 						votes = append(votes, at.(time.Time))
 						pause = max(pause, votes[len(votes)-1].Sub(votes[max(len(votes)-2, 0)]))
-					} else {
+					}
+					if !ok || height >= first && at.(time.Time).After(decided[height]) {
 						missed = append(missed, height)
 					}
 				}
-				// The others may decide that one height before the transcript has been fetched. Giving up on a silent
-				// sender takes over two block intervals, so the next may be decided just as this validator is ready for it.
+				// The others may decide that one height before the transcript has been fetched. A verdict that comes
+				// after the decision is no vote.
 				t.Logf("it had no vote for heights %v, and for %v", missed, pause)
 				if pause > 420*time.Millisecond || len(missed) > 2 || len(missed) > 1 && !silent {
 					t.Fail()
+				}
+				if silent {
+					bug := knownbug.Expect(t, "a validator misses two heights if a transcript is lost and its sender is silent")
+					if len(missed) > 1 {
+						bug.Errorf("it had no vote for heights %v", missed)
+					}
 				}
 			})
 		})
