@@ -7,6 +7,7 @@
 - [api-bounds](api-bounds.md): What a stranger can hold of a node
 - [application-cpu](application-cpu.md): The applications' CPU
 - [application-protocol](application-protocol.md): The application protocol
+- [archive-cells](archive-cells.md): An archive keeps changed leaves, and not nodes
 - [archive-claims](archive-claims.md): Archives claim what they lack, and no timer calls a backfill done
 - [backfill](backfill.md): History after a snapshot
 - [batch-log](batch-log.md): The batch log
@@ -15,6 +16,7 @@
 - [block-interval](block-interval.md): The default block interval, and how much lanes may hold
 - [budget](budget.md): One budget for a round
 - [bundles](bundles.md): Bundles: a transcript, found by passes and verified in one call
+- [bystanders](bystanders.md): Costly work, and the users of other applications
 - [calm-budget](calm-budget.md): Where a calm receipt's 470 ms go
 - [catchup-sharing](catchup-sharing.md): Sharing in catch-up
 - [changes-under-load](changes-under-load.md): Amendments under load
@@ -28,6 +30,7 @@
 - [client-trust](client-trust.md): What a client believes
 - [consensus-engine](consensus-engine.md): How much of CometBFT to use
 - [conveyor](conveyor.md): More bundles through one pool
+- [cost-of-a-height](cost-of-a-height.md): What a height costs, when there are twenty a second
 - [critical-path](critical-path.md): What the engine adds to a height
 - [current](current.md): Current and ready
 - [disks-and-clocks](disks-and-clocks.md): Slow, full and damaged disks, and wrong clocks
@@ -41,18 +44,23 @@
 - [fixed-cost](fixed-cost.md): What a validator costs before its first transaction
 - [flaky-tests](flaky-tests.md): Tests that fail by chance, and rules that no test holds
 - [flat-calls](flat-calls.md): One flat form for a segment and its results
+- [followers-of-chosen-applications](followers-of-chosen-applications.md): Followers of chosen applications
 - [format-3](format-3.md): Charter format 3
 - [format-4](format-4.md): Charter format 4: additions, and a head with named parts
 - [gate](gate.md): A gate that runs each test once
 - [generator](generator.md): A generator that is not the limit
 - [guides](guides.md): Guides and alerts
 - [hand-offs](hand-offs.md): Hand-offs at the peak
+- [heights-in-flight](heights-in-flight.md): Three heights in flight
 - [hiccups](hiccups.md): The bundles' gate: a hiccup is no surge
 - [histories](histories.md): An account's history
 - [holdings](holdings.md): Holdings, in place of polls
 - [idempotency-keys](idempotency-keys.md): Idempotency keys
 - [isolation](isolation.md): Keeping a slow application from the others
+- [issuers](issuers.md): An issuer controls its money
+- [joined-legs](joined-legs.md): Joined legs
 - [keeping-up](keeping-up.md): A validator that trails
+- [kinds-of-keys](kinds-of-keys.md): Keys of other kinds
 - [kit-api](kit-api.md): What an author writes
 - [kit-rules](kit-rules.md): How the kit changes its own results
 - [kit-speed](kit-speed.md): The speed of executing and sealing
@@ -95,6 +103,7 @@
 - [reads](reads.md): What answers may cost, and who may ask
 - [receipt-index](receipt-index.md): Finding a receipt by its ID
 - [receipts](receipts.md): Getting receipts out
+- [recovery-beside-first-prevotes](recovery-beside-first-prevotes.md): Recovery beside prevotes that run ahead
 - [rehearsal](rehearsal.md): Taking the scouting out of the build
 - [relays](relays.md): Followers that feed each other
 - [reloading](reloading.md): Changing who may connect without a restart
@@ -103,13 +112,17 @@
 - [replica-state-machine](replica-state-machine.md): The replica's driver is a state machine
 - [returning](returning.md): Returning validators, and stalls that are everywhere
 - [rolled-back-disk](rolled-back-disk.md): A rolled-back disk: a memo, five sixths, and a recovery that needs no operator
+- [rolling-upgrades](rolling-upgrades.md): Upgrades without a halt
 - [roofline](roofline.md): The roofline, and what has moved it
 - [rosters](rosters.md): Changing validators, rules and prices while the network runs
+- [rows-in-a-tree](rows-in-a-tree.md): Rows for any number of accounts
 - [safe-defaults](safe-defaults.md): Safe defaults: real money, retention, addresses and what people type
 - [scheduler](scheduler.md): One scheduler for a height
 - [schemas](schemas.md): Schemas
+- [scopes](scopes.md): A member reads only its own business
 - [scouting](scouting.md): What a bundle costs its proposer
 - [serial-numbers](serial-numbers.md): Serial numbers for deals, lots and invoices
+- [set-block-interval](set-block-interval.md): The council sets the block interval
 - [shares](shares.md): Shares: an assured rate for each application, and a short queue beyond it
 - [signatures](signatures.md): Verifying signatures
 - [signer](signer.md): Never signing twice
@@ -124,9 +137,11 @@
 - [stints](stints.md): A key on a second machine: stints, and a fence
 - [store](store.md): The kit's store
 - [tail](tail.md): What set the p99 of a bad day
+- [tentative-heights](tentative-heights.md): The executor works on several undecided heights
 - [termination](termination.md): Why every height ends
 - [terms](terms.md): Terms, vouching, and what a failed round costs
 - [test-tiers](test-tiers.md): Tests in tiers
+- [transaction-cost](transaction-cost.md): What a transaction costs, after the vector verifier
 - [transaction-forms](transaction-forms.md): Sections, seals and paths in a transaction
 - [tree-of-heights](tree-of-heights.md): A tree of heights under the node's root
 - [trial](trial.md): The trial: one judge for one machine and for a hundred

@@ -24,6 +24,7 @@
 - [format-4-against-ee4f8228](format-4-against-ee4f8228.md): Format 4 against ee4f8228, on one machine
 - [growth](growth.md): Growth in a long run
 - [handbook-walk](handbook-walk.md): A walk through the handbook
+- [heights-in-flight-on-100-machines](heights-in-flight-on-100-machines.md): Heights in flight on 100 machines
 - [hundred-machines](hundred-machines.md): The bad day on 100 machines, after terms and holdings
 - [large-states](large-states.md): Large states and old reads, at full size
 - [losing-a-receipt](losing-a-receipt.md): Trying to lose a receipt, with real processes
@@ -32,6 +33,7 @@
 - [overload-and-one-gateway](overload-and-one-gateway.md): Overload, the highest rate and one gateway, on a quiet machine
 - [payments](payments.md): Payments at the full rate
 - [returns-on-hundred-machines](returns-on-hundred-machines.md): Where a returning validator's time went, on 100 machines
+- [review-of-tests-for-heights-in-flight](review-of-tests-for-heights-in-flight.md): A review of the tests that changed with the heights in flight
 - [rush-again](rush-again.md): The door's workloads, after its late changes
 - [scripts-of-the-applications](scripts-of-the-applications.md): The scripts of the applications' finds, before and after
 - [seeds-after-be37683](seeds-after-be37683.md): Sweeps of the simulation before the second release

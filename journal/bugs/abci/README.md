@@ -42,6 +42,7 @@
 - [genesis-by-a-later-release](genesis-by-a-later-release.md): An upgraded ABCI application ran the genesis, and its earlier program took that over
 - [import-by-earlier-rules](import-by-earlier-rules.md): An ABCI application failed for ever to import a state beyond the halt height
 - [import-outlasted-the-snapshot](import-outlasted-the-snapshot.md): A slow ABCI import never ended
+- [import-with-nobody-left-to-ask](import-with-nobody-left-to-ask.md): An import waited eight minutes with nobody left to ask
 - [lost-files-needed-an-operator](lost-files-needed-an-operator.md): An ABCI application that lost its files stayed down
 - [new-program-asked-for-too-soon](new-program-asked-for-too-soon.md): After a vote, a node asked for the new program while it still needed the old
 - [replay-ignored-the-archive-mark](replay-ignored-the-archive-mark.md): A replay deleted an archive's ABCI past if the configuration said `archive = false`

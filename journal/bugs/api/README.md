@@ -16,6 +16,7 @@
 - [new-addresses-get-past-the-budget](new-addresses-get-past-the-budget.md): Ever new addresses got past the budget for reads
 - [newest-megablock-called-pruned](newest-megablock-called-pruned.md): Just after a snapshot, the newest megablock was called pruned
 - [old-submissions-escape-their-bounds](old-submissions-escape-their-bounds.md): Old submissions took memory without bound, and were looked up outside the budget
+- [overload-was-silence](overload-was-silence.md): Overload lowered what was settled
 - [page-calls-settled-pending](page-calls-settled-pending.md): The web page called a settled transaction pending
 - [page-could-not-verify-some-calls](page-could-not-verify-some-calls.md): The page could not verify an honest node's long or unusual call
 - [page-verified-what-it-did-not-show](page-verified-what-it-did-not-show.md): The page called a false balance verified

@@ -17,6 +17,7 @@
 - [failed-init-could-not-be-repeated](failed-init-could-not-be-repeated.md): An init that had failed could not be repeated
 - [file-outlasted-the-year-9999](file-outlasted-the-year-9999.md): `--prepare --json` wrote a file, and then failed to print it
 - [floor-saved-at-exit](floor-saved-at-exit.md): A command read below what `history --follow` had shown
+- [forgotten-key-was-sent-again](forgotten-key-was-sent-again.md): The command sent a forgotten idempotency key again
 - [gaps-in-never-and-slips](gaps-in-never-and-slips.md): Gaps in the fixes for "never" and for slips
 - [help-passed-for-a-payment](help-passed-for-a-payment.md): A value of `-h` passed for a payment
 - [index-and-the-style-of-dates](index-and-the-style-of-dates.md): Another `DateStyle` stopped the indexer, and an escape in its URL was refused
@@ -40,6 +41,7 @@
 - [never-without-evidence](never-without-evidence.md): Commands said "never" of payments that had applied, or could
 - [query-printed-another-value](query-printed-another-value.md): megablock query printed another value than an ABCI application had stored
 - [receipt-credited-a-copy](receipt-credited-a-copy.md): `receipt` exited with 0 for a rejected copy
+- [revoked-file-paid](revoked-file-paid.md): A revoked file paid once its key was forgotten
 - [right-ledger-config-was-refused](right-ledger-config-was-refused.md): `amend` refused every right config of a ledger with assets
 - [seal-went-into-a-pipe](seal-went-into-a-pipe.md): `sign` showed a seal that it had not kept
 - [seen-height-not-synced](seen-height-not-synced.md): A power loss could lower the height that the command had seen

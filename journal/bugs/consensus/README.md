@@ -51,6 +51,7 @@
 - [restored-newcomer-signs-twice](restored-newcomer-signs-twice.md): A validator that was restored to before it had power signed twice
 - [retired-keys-called-cut-off](retired-keys-called-cut-off.md): A validator with replaced keys said that it was cut off
 - [retiring-key-vouches](retiring-key-vouches.md): A key in its last height vouched for its successor, and the chain forked
+- [return-over-slow-links-at-short-heights](return-over-slow-links-at-short-heights.md): A return over slow links never ends at 50 ms heights
 - [rollback-that-nobody-shows](rollback-that-nobody-shows.md): A rolled-back key signed again what no witness showed
 - [rolled-back-disk](rolled-back-disk.md): A validator whose disk was rolled back signed twice before its witness had answered
 - [roster-that-returns](roster-that-returns.md): A returning validator panicked once a roster had changed and changed back

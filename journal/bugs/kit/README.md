@@ -10,6 +10,7 @@
 - [free-growth-opened-the-reserve](free-growth-opened-the-reserve.md): A bound on free growth opened the reserve to strangers
 - [full-state-kept-expired-records](full-state-kept-expired-records.md): A full state stayed full after its records had expired
 - [installation-taken-for-an-upgrade](installation-taken-for-an-upgrade.md): An archive asked for an earlier program that never existed
+- [joined-payment-stopped-an-application](joined-payment-stopped-an-application.md): A joined payment stopped an application that asked for contexts
 - [leap-on-cold-pages](leap-on-cold-pages.md): A leap reads cold pages one at a time, and so never catches up
 - [log-with-a-gap](log-with-a-gap.md): A start took a log with a gap for whole
 - [lost-state-erased-the-archive](lost-state-erased-the-archive.md): An archive's application that lost `state/` erased its archived heights

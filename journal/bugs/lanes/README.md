@@ -14,4 +14,5 @@
 - [large-batches-fill-cuts](large-batches-fill-cuts.md): A few lanes with the largest batches kept the others out of every cut
 - [large-batches-starve-verification](large-batches-starve-verification.md): The largest batches of a third kept honest lanes from being verified
 - [mixed-floods-made-larger-cuts](mixed-floods-made-larger-cuts.md): Flooding lanes got larger cuts by sending a mix
+- [one-seal-paid-many-times](one-seal-paid-many-times.md): One seal paid any number of times
 - [weight-of-many-legs](weight-of-many-legs.md): Limits by weight counted a quarter of what small bundles take in memory
