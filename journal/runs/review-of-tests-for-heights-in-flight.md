@@ -78,3 +78,5 @@ Their author reports that at 50 ms one case trails in its commits, and that `Tes
 6. If the council sets heights of 50 ms, a validator that returns over very slow links may never vote.
 
 None of the first four breaks safety while under a third of the power is faulty, if a stolen node key counts as faulty.
+
+A second model read the mends of the transcript test, the tenure test and the three tests of passed turns, and found each at least as strict as at 82fa9ec9.
