@@ -240,7 +240,7 @@ func (p *planner) benchmark(t *test) {
 	args := []string{"timeout", timeout, binary, "-test.run=^$", "-test.benchtime=1x", "-test.bench=^" + t.name + "$"}
 	p.add(&job{
 		name: t.pkg.Dir + " " + t.name, stage: "bench", test: t, inGate: p.changed(t.file), class: compute, places: t.cores,
-		dir: t.pkg.Dir, after: []*job{link}, args: append(args, strings.Fields(t.runs[0])...),
+		dir: t.pkg.Dir, after: p.withTools(link), args: append(args, strings.Fields(t.runs[0])...),
 	})
 }
 
