@@ -69,7 +69,7 @@ func (p *part) name() string {
 	case p.local():
 		return "this machine"
 	case p.clients:
-		return fmt.Sprint("client ", p.share)
+		return record.ClientName(p.share)
 	case len(p.nodes()) > 0:
 		return p.workload.NodeName(p.nodes()[0])
 	}

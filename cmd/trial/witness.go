@@ -20,6 +20,9 @@ func (p *part) newWitness(g *genesis.Genesis) (record.Witness, error) {
 		Log:  p.log, Cuts: p.workload.HasBanks() || p.workload.HasPayments(), Watched: p.workload.Watched(p.accounts.Addresses),
 	}
 	for index, node := range p.plan.Network.Nodes[:p.workload.Nodes()] {
+		if regions := p.workload.Network.Regions; p.overrides.RealDelay && index%regions == p.share%regions {
+			config.Near = append(config.Near, index)
+		}
 		if index >= p.workload.Validators {
 			config.Successors = append(config.Successors, genesis.Validator{Name: node.Name, API: "http://" + p.plan.Sites[index].API})
 		}

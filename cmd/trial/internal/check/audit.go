@@ -51,7 +51,6 @@ func (c *Checker) Audit(ctx context.Context) record.Testimony {
 	}
 	if height, ok := c.catchUp(ctx); ok {
 		c.auditValidators(ctx, height)
-		c.auditLinks(ctx, height)
 	}
 	var roots []record.Root
 	c.inspect(func(r *replay) {
@@ -151,9 +150,11 @@ func (c *Checker) auditValidators(ctx context.Context, height format.Height) {
 		audits  sync.WaitGroup
 		audited atomic.Int32
 	)
-	for _, v := range c.validators.last {
+	accounts, firstRows := c.dealRows(len(c.validators.last))
+	for i, v := range c.validators.last {
 		audits.Go(func() {
-			switch err := c.auditValidator(ctx, v, height); {
+			rows := func(ctx context.Context) error { return c.auditCredit(ctx, v, accounts[i], max(height, firstRows)) }
+			switch err := c.auditValidator(ctx, v, height, rows); {
 			case err == nil:
 				audited.Add(1)
 			case v.honest:
@@ -168,14 +169,15 @@ func (c *Checker) auditValidators(ctx context.Context, height format.Height) {
 	}
 }
 
-func (c *Checker) auditValidator(ctx context.Context, v *validator, height format.Height) error {
+func (c *Checker) auditValidator(ctx context.Context, v *validator, height format.Height, auditRows func(context.Context) error) error {
 	if err := c.awaitValidator(ctx, v, height); err != nil {
 		return err
 	}
 	// A validator may be far away, so the audits overlap.
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(4 + lookupCalls)
-	group.Go(func() error { return c.auditCredit(ctx, v, height) })
+	group.SetLimit(5 + lookupCalls)
+	group.Go(func() error { return auditRows(ctx) })
+	group.Go(func() error { return c.auditLinks(ctx, v, height) })
 	group.Go(func() error { return c.auditSigners(ctx, v) })
 	group.Go(func() error { return c.auditState(ctx, v, height) })
 	group.Go(func() error { return c.auditRoots(ctx, v, height) })
@@ -305,18 +307,24 @@ func (c *Checker) auditReceipts(ctx context.Context, v *validator, height format
 	if err != nil {
 		return err
 	}
-	reply, err := persist(ctx, func(ctx context.Context) (*apiv1.GetReceiptsResponse, error) {
-		return call(ctx, v.GetReceipts, request)
-	})
-	if err != nil {
-		return fmt.Errorf("receipts: %w", err)
+	var (
+		reply  *apiv1.GetReceiptsResponse
+		status = before
+	)
+	// A validator that has skipped heights answers once it has fetched them, which is progress like any other.
+	for reply == nil {
+		left, refused := status.GetBackfillHeights(), error(nil)
+		reply, refused = persist(ctx, func(ctx context.Context) (*apiv1.GetReceiptsResponse, error) {
+			return call(ctx, v.GetReceipts, request)
+		})
+		if status, err = persist(ctx, getStatus); refused != nil && (err != nil || status.GetBackfillHeights() >= left) {
+			return fmt.Errorf("receipts: %w (it had %d heights to fetch)", refused, left)
+		} else if err != nil {
+			return err
+		}
 	}
 	if len(reply.GetFates()) != len(receipts) {
 		return fmt.Errorf("%d fates for %d IDs", len(reply.GetFates()), len(receipts))
-	}
-	status, err := persist(ctx, getStatus)
-	if err != nil {
-		return err
 	}
 	// Pruning raises the oldest height meanwhile, and a backfill lowers it.
 	oldest := max(before.GetOldestHeight(), status.GetOldestHeight())

@@ -2,10 +2,13 @@ package check
 
 import (
 	"context"
+	"errors"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -63,4 +66,42 @@ func TestAForkIsNotTakenForLostMoney(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A backfiller refuses lookups until it has fetched a hundred heights, one a second, unless it is stuck before.
+type backfiller struct {
+	apiv1connect.NodeServiceClient
+	began   time.Time
+	stuckAt uint64
+}
+
+func (b backfiller) left() uint64 {
+	return max(b.stuckAt, 100-min(100, uint64(time.Since(b.began).Seconds())))
+}
+
+func (b backfiller) GetStatus(context.Context, *connect.Request[apiv1.GetStatusRequest]) (*connect.Response[apiv1.GetStatusResponse], error) {
+	return connect.NewResponse(&apiv1.GetStatusResponse{BackfillHeights: b.left()}), nil
+}
+
+func (b backfiller) GetReceipts(context.Context, *connect.Request[apiv1.GetReceiptsRequest]) (*connect.Response[apiv1.GetReceiptsResponse], error) {
+	if b.left() > 0 {
+		return nil, errors.New("still fetching")
+	}
+	return connect.NewResponse(&apiv1.GetReceiptsResponse{Fates: []*apiv1.Fate{{State: apiv1.Fate_STATE_UNKNOWN}}}), nil
+}
+
+func TestTheAuditWaitsForABackfillOnlyWhileItMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStory(t, nil)
+		audit := func(stuckAt uint64) error {
+			return s.auditReceipts(t.Context(), &validator{NodeServiceClient: backfiller{began: time.Now(), stuckAt: stuckAt}}, 1, make([]format.Receipt, 1))
+		}
+		if err := audit(50); err == nil {
+			t.Error("a validator whose backfill is stuck was audited")
+		}
+		if err := audit(0); err != nil {
+			t.Error(err)
+		}
+		s.want(record.RuleFinality, "is lost")
+	})
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"sync"
 
 	"tidewater.example/megablock/cmd/trial/internal/model"
 	"tidewater.example/megablock/cmd/trial/internal/record"
@@ -59,27 +58,21 @@ func (r *replay) runNodeLegs(tx *format.Tx, outcome format.Outcome, height forma
 	}
 }
 
-// auditLinks has every honest validator prove the charters that the model has derived up to a height.
-func (c *Checker) auditLinks(ctx context.Context, height format.Height) {
+// auditLinks has an honest validator prove the charters that the model has derived up to a height.
+func (c *Checker) auditLinks(ctx context.Context, v *validator, height format.Height) error {
 	var want []model.Charter
 	c.inspect(func(r *replay) { want = r.charters.Announced() })
-	if want = slices.DeleteFunc(want, func(c model.Charter) bool { return c.Announced > height }); len(want) == 0 {
-		return
+	if want = slices.DeleteFunc(want, func(c model.Charter) bool { return c.Announced > height }); len(want) == 0 || !v.honest {
+		return nil
 	}
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	for _, v := range c.validators.last {
-		if !v.honest {
-			continue
-		}
-		asking.Go(func() {
-			if links, err := persist(ctx, func(ctx context.Context) ([][]byte, error) { return v.links(ctx, height) }); err != nil {
-				c.findings.lapse("%s gave no links: %v", v, err)
-			} else if err := c.checkLinks(links, want); err != nil {
-				c.findings.violate(record.RuleModel, "the links of %s are wrong: %v", v, err)
-			}
-		})
+	links, err := persist(ctx, func(ctx context.Context) ([][]byte, error) { return v.links(ctx, height) })
+	if err != nil {
+		return fmt.Errorf("links: %w", err)
 	}
+	if err := c.checkLinks(links, want); err != nil {
+		c.findings.violate(record.RuleModel, "the links of %s are wrong: %v", v, err)
+	}
+	return nil
 }
 
 // links returns all that an honest validator has, once it has reached a height.

@@ -43,6 +43,8 @@ type Config struct {
 	Share, Shares int
 	// Honest lists the validators that are never Byzantine and never diverge.
 	Honest []int
+	// Near lists those in the checker's own region. One stream from another cannot bring a peak's megablocks.
+	Near []int
 	// Successors are the validators that may join, numbered after those of the genesis.
 	// Last lists those that are left at the end, or is nil for all.
 	Successors []genesis.Validator
@@ -152,9 +154,12 @@ func (c *Checker) replayAll(ctx context.Context, blocks <-chan *megablock) error
 			c.inspect(func(*replay) {})
 		case block := <-blocks:
 			c.inspect(func(r *replay) {
+				p := r.apply(block)
+				c.asked.add(p.height-1, 1) // The replay may be far on by the time of its answers.
 				select {
-				case c.probes <- r.apply(block):
+				case c.probes <- p:
 				default:
+					c.asked.add(p.height-1, -1)
 				}
 			})
 		}

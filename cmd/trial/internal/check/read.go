@@ -159,6 +159,7 @@ func (c *Checker) probeAll(ctx context.Context) error {
 			if honest := c.validators.honest; len(honest) > 0 {
 				c.probe(ctx, honest[rand.IntN(len(honest))], p)
 			}
+			c.asked.add(p.height-1, -1)
 		}
 	}
 }

@@ -168,6 +168,9 @@ type Machine struct {
 	Phases []CoreTime // those that ended
 }
 
+// ClientName names the machine of a share.
+func ClientName(share int) string { return fmt.Sprint("client ", share) }
+
 // CoreTime is some time on all the cores of a machine together.
 type CoreTime struct {
 	Total  time.Duration

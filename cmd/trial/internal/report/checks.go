@@ -11,10 +11,15 @@ import (
 
 	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
+	"tidewater.example/megablock/format"
 )
 
-// rejoinLag is how many heights behind the newest a validator still counts as serving.
-const rejoinLag = 2
+// A validator keeps up while it is at most rejoinLag heights behind the newest, or,
+// where heights are shorter than that allows for, as many as the chain makes in rejoinTime.
+const (
+	rejoinLag  = 2
+	rejoinTime = 250 * time.Millisecond
+)
 
 // checks applies the workload's limits to one phase.
 func (r *run) checks(p int) []Check {
@@ -233,7 +238,12 @@ func longestGap(list []record.Arrivals, window span) (longest time.Duration) {
 }
 
 func (r *run) keepsUp(s record.Sample) bool {
-	return s.Serving && s.Voting && s.Height+rejoinLag >= r.newest[s.Tick]
+	lag := format.Height(rejoinLag)
+	if interval := r.rec.Run.BlockInterval; interval > 0 && s.Tick > 0 {
+		made := (r.newest[s.Tick] - r.newest[s.Tick-1]) / format.Height(record.SamplePeriod/rejoinTime)
+		lag = max(lag, min(made, format.Height(rejoinTime/interval)))
+	}
+	return s.Serving && s.Voting && s.Height+lag >= r.newest[s.Tick]
 }
 
 // rejoined returns how many seconds into a phase began the stretch, lasting to

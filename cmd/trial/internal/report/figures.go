@@ -51,6 +51,7 @@ func (r *run) phase(p int) Phase {
 	f.Followers = r.followers(p, 0)
 	f.WorstP99 = Number(worstP99(cells, isTransaction, false))
 	f.Machines, f.TrialCPU = r.machines(p, all.Sent)
+	f.Generators = r.generators(p, f.Machines)
 	f.Steps, f.Stragglers = r.steps(p)
 	f.ProbesPerSecond = r.probeRate(p)
 	f.BytesSent, f.BytesReceived, f.PacketsSent = r.traffic(p)
@@ -96,6 +97,23 @@ func (r *run) machines(p int, sent uint64) (list []Machine, trialCPU Number) {
 	}
 	slices.SortStableFunc(list, func(a, b Machine) int { return cmp.Compare(b.Stolen, a.Stolen) })
 	return list, ratio(float64(trial.Microseconds()), float64(sent))
+}
+
+// generators gives each share's own figures, where there are several. One that its host starves sends late and reads late, and can be the whole tail.
+func (r *run) generators(p int, machines []Machine) (list []Generator) {
+	if len(r.rec.Clients) < 2 {
+		return nil
+	}
+	for _, c := range r.rec.Clients {
+		t := tally(r.inPhase(slices.SortedFunc(slices.Values(c.Cells), bySlot), p, 0), isTransaction)
+		g := Generator{Share: c.Share, P99: Number(t.Quantile(0.99))}
+		if i := slices.IndexFunc(machines, func(m Machine) bool { return m.Name == record.ClientName(c.Share) }); i >= 0 {
+			g.Stolen = machines[i].Stolen
+		}
+		list = append(list, g)
+	}
+	slices.SortFunc(list, func(a, b Generator) int { return a.Share - b.Share })
+	return list
 }
 
 func (r *run) routes(p int) (byEntry, byProposer []Timing) {
@@ -191,16 +209,23 @@ func (r *run) faults() (faults []Fault) {
 			if fault.Who.OfFollowers() {
 				f.Validators, f.Followers = nil, len(f.Validators)
 			}
-			var total uint64
+			var (
+				total   uint64
+				rejoins []float64
+			)
 			for _, v := range r.rec.Nodes() {
 				for _, s := range v.Strikes {
 					if s.Phase == p && s.Index == i {
 						f.Deeds[s.Deed] += s.Count
 						total += s.Count
-						f.Rejoined = max(f.Rejoined, r.timeToRejoin(v, s))
+						if s.Victim {
+							rejoins = append(rejoins, float64(r.timeToRejoin(v, s)))
+						}
 					}
 				}
 			}
+			spread := spreadOf(rejoins)
+			f.Rejoined, f.MedianRejoined = spread.Max, spread.Median
 			if total == 0 {
 				r.lapse(r.planned[p], "phase %s: %s did nothing", phase.Name, fault)
 			}
@@ -211,9 +236,6 @@ func (r *run) faults() (faults []Fault) {
 }
 
 func (r *run) timeToRejoin(v record.Validator, strike record.Strike) Number {
-	if !strike.Victim {
-		return 0
-	}
 	after := samplesIn(v, span{strike.Ended, never - 1})
 	back := r.keepsUp
 	if v.Index >= r.Nodes() {

@@ -314,3 +314,47 @@ func TestTheMachinesThatLostTheMostTimeAreNamed(t *testing.T) {
 		t.Errorf("%s; %v; the trial took %v µs", a.Stolen(), a.Machines, a.TrialCPU)
 	}
 }
+
+func TestShortHeightsLeaveAValidatorAsMuchTimeToKeepUp(t *testing.T) {
+	for _, c := range []struct {
+		interval      time.Duration
+		perTick, most format.Height // that the chain makes in half a second, and that one may lack
+	}{{125 * time.Millisecond, 4, 2}, {125 * time.Millisecond, 8, 2}, {50 * time.Millisecond, 10, 5}, {50 * time.Millisecond, 4, 2}, {50 * time.Millisecond, 20, 5}} {
+		for lag, want := range map[format.Height]Verdict{c.most: Passed, c.most + 1: Failed} {
+			r := scenario{pass: `{"phases":["b"],"rejoin_s":0}`, change: func(rec *record.Record) {
+				rec.Run.BlockInterval = c.interval
+				for _, v := range rec.Validators {
+					for tick := range v.Samples {
+						v.Samples[tick].Height = format.Height(tick) * c.perTick
+					}
+				}
+				rec.Validators[0].Samples[40].Height -= lag
+			}}.judge(t)
+			if r.Verdict != want {
+				t.Errorf("%+v: %d heights behind gives %s", c, lag, r.Verdict)
+			}
+		}
+	}
+}
+
+func TestAStarvedGeneratorAndASlowReturnStandOut(t *testing.T) {
+	r := scenario{phase: `,"faults":[{"action":"kill","for_s":2}]`, pass: `{"phases":["b"],"p99_ms":500}`, change: func(rec *record.Record) {
+		slow := record.Cell{Class: record.Class{Slot: 15 * second}, Tally: record.Tally{Sent: 10}}
+		for range slow.Sent {
+			slow.Answer(15*second, 18*second)
+		}
+		rec.Clients[0].Shares = 2
+		rec.Clients = append(rec.Clients, record.Client{Share: 1, Shares: 2, Cells: []record.Cell{slow}, Setbacks: rec.Clients[0].Setbacks})
+		rec.Machines = []record.Machine{{Name: record.ClientName(1), Sends: true, Phases: []record.CoreTime{{}, {Total: 10 * second, Stolen: 4 * second}}}}
+		struck(10*second, 12*second, 1)(rec)
+		rec.Validators[1].Strikes, rec.Validators[2].Strikes = rec.Validators[0].Strikes, rec.Validators[0].Strikes
+		lagging(20, 40)(rec)
+	}}.judge(t)
+	var text strings.Builder
+	if err := r.WriteText(&text); err != nil || !strings.Contains(text.String(), "500 (0%)  3000 (40%)") || r.Verdict != Failed {
+		t.Errorf("got %v and:\n%s", err, &text)
+	}
+	if f := r.Faults[0]; f.MedianRejoined != 0.5 || f.Rejoined != 8 {
+		t.Errorf("got %+v", f)
+	}
+}

@@ -53,7 +53,7 @@ func newRun(w *workload.Workload, rec *record.Record, remoteApplications bool) *
 			r.planned = c.Edges
 		}
 	}
-	slices.SortFunc(r.cells, func(a, b record.Cell) int { return cmp.Compare(a.Slot, b.Slot) })
+	slices.SortFunc(r.cells, bySlot)
 	for _, v := range rec.Nodes() {
 		r.findings.Add(v.Findings)
 		r.stalls = append(r.stalls, v.Spikes...)
@@ -67,6 +67,8 @@ func newRun(w *workload.Workload, rec *record.Record, remoteApplications bool) *
 	}
 	return r
 }
+
+func bySlot(a, b record.Cell) int { return cmp.Compare(a.Slot, b.Slot) }
 
 // withApplications returns the records with the costs and findings of remote
 // applications added to their validators'.
@@ -184,7 +186,10 @@ func (r *run) moveEdges() {
 
 // requests returns the cells of the requests that were meant to be sent in a
 // phase, after skipping its start. Every request belongs to exactly one phase.
-func (r *run) requests(p int, skip time.Duration) []record.Cell {
+func (r *run) requests(p int, skip time.Duration) []record.Cell { return r.inPhase(r.cells, p, skip) }
+
+// inPhase is [run.requests] among any cells, in the order of their slots.
+func (r *run) inPhase(cells []record.Cell, p int, skip time.Duration) []record.Cell {
 	from, to := r.spans[p].from+skip, never
 	if p == 0 && skip == 0 {
 		from = 0
@@ -194,12 +199,12 @@ func (r *run) requests(p int, skip time.Duration) []record.Cell {
 	}
 	// Near an edge slots are fine, and one goes where its middle is.
 	index := func(t time.Duration) int {
-		i, _ := slices.BinarySearchFunc(r.cells, t, func(c record.Cell, t time.Duration) int {
+		i, _ := slices.BinarySearchFunc(cells, t, func(c record.Cell, t time.Duration) int {
 			return cmp.Compare(c.Slot+record.Grain/2, t)
 		})
 		return i
 	}
-	return r.cells[index(min(from, to)):index(to)]
+	return cells[index(min(from, to)):index(to)]
 }
 
 func (r *run) findNewest() {
@@ -299,7 +304,7 @@ func (r *run) compareRoots() {
 		}
 	}
 	for _, c := range r.rec.Clients {
-		claim(fmt.Sprint("client ", c.Share), c.Roots)
+		claim(record.ClientName(c.Share), c.Roots)
 	}
 	heard := false
 	for _, v := range r.rec.Nodes() {

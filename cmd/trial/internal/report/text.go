@@ -84,6 +84,18 @@ func (r *Report) WriteText(w io.Writer) error {
 	for _, p := range r.Phases {
 		row(p.Name, p.WorstP99, p.TrialCPU, p.Stolen())
 	}
+	for i, p := range r.Phases {
+		heads, cells := []any{"p99 ms (stolen) by share"}, []any{p.Name}
+		for _, g := range p.Generators {
+			heads, cells = append(heads, g.Share), append(cells, g)
+		}
+		if i == 0 {
+			table(len(p.Generators), heads...)
+		}
+		if len(p.Generators) > 0 {
+			row(cells...)
+		}
+	}
 	timed := slices.DeleteFunc(slices.Clone(r.Phases), func(p Phase) bool { return len(p.Steps) == 0 })
 	for i, p := range timed {
 		heads, cells := []any{"ms from the build to half/90%/all"}, []any{p.Name}
@@ -101,9 +113,9 @@ func (r *Report) WriteText(w io.Writer) error {
 		f := p.Followers
 		row(p.Name, f.Abreast, f.LongestBehind, f.LagP50, f.LagP99, f.KeysPerSecond, f.Cores.Median, f.Cores.Max, f.Memory.Median, f.Memory.Max)
 	}
-	table(len(r.Faults)+len(r.Spikes), "phase", "trouble", "what it did", "s to rejoin")
+	table(len(r.Faults)+len(r.Spikes), "phase", "trouble", "what it did", "s to rejoin: median", "worst")
 	for _, f := range r.Faults {
-		row(f.Phase, f.Fault+" on "+f.Victims(), fmt.Sprintf("%s, from %v s to %v s, over %d heights", Counts(f.Deeds), f.Began, f.Ended, f.Heights), f.Rejoined)
+		row(f.Phase, f.Fault+" on "+f.Victims(), fmt.Sprintf("%s, from %v s to %v s, over %d heights", Counts(f.Deeds), f.Began, f.Ended, f.Heights), f.MedianRejoined, f.Rejoined)
 	}
 	for _, s := range r.Spikes {
 		row(s.Phase, fmt.Sprintf("%s spikes in %s", s.Kind, s.Apps), fmt.Sprint(s.Stalls, " stalls"))
