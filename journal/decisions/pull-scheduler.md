@@ -46,3 +46,25 @@ Seeds 9415720 and 12221732 still left a follower behind. In both its one honest 
 | Both | Passes: it replays 11.5 heights a second, and the chain makes 10 | Passes |
 
 Each cell is one run, and a change alters a seed's history. The link of 9415720 has little to spare, so a later history of it may fail without any new bug.
+
+## A silent third among 100
+
+On [100 machines](../runs/heights-in-flight-on-100-machines.md#the-causes) a validator that the quorum needed took 6 s for its last 24 heights, with gaps of 2.1 and 1.5 s, while a third answered no call.
+`TestATrailingValidatorIsNotHeldUpByASilentThird` stages that with the whole replay, 20 draws of the faulty in each case. It showed both suspects, one after the other.
+
+1. A request went to a silent peer, and the one spare copy to a second, where it kept its place for 4 s. That needs only two unlucky draws, and 3 of 20 runs had them.
+2. That request then counted as slow, which is taken for a full link. So for 4 s more, new heights waited for batches that had never been sent.
+
+The scheduler cannot see bytes that are on their way, but it knows how long the replies took that were first to bring their piece. A full link makes some of those slow, and a silent peer makes none of them so.
+A spare now keeps its place for twice the slowest of those, and a call is overdue after as long, within 100 to 250 ms and a round trip. A request counts as slow only by its latest call.
+
+| The longest that the replay waited in all, of 20 runs | Before | After |
+|---|---|---|
+| A third falls silent | 8,790 ms | 80 |
+| It begins to leave half of the requests unanswered | 4,050 | 484 |
+| It has always done so, and the node knows no peer yet | 8,620 | 532 |
+
+The two changes were not measured apart, since the second cause needs the first. With rare large heights on a thin link, honest peers now send up to 0.09 more of the bytes, and most of those scenes take up to a tenth longer.
+The slowest of them took 77 to 120 s in 13 runs before, and 78 to 184 s after.
+
+More spares at the start had been tried on a model, and left the worst case at 4.4 s: whatever their number, all can go to silent peers.

@@ -31,7 +31,7 @@ func TestABatchThatWasWithheldIsAwaitedOnlyForAWhile(t *testing.T) {
 			tip.newest = 1 + c.age
 			_, log := catchuptest.OpenInMemory(t, g)
 			f := &fetcher{genesis: g, book: genesis.NewBook(g), engine: tip, log: log, peers: peersOn(t, crowdMember{}), held: func(format.Hash) *format.Batch { return nil }}
-			defer time.AfterFunc(c.held, f.peers.strain.begin(0)).Stop()
+			defer time.AfterFunc(c.held, f.peers.strain.begin(0).end).Stop()
 			time.Sleep(slowRequest)
 			began := time.Now()
 			if f.awaitLanes(t.Context(), h.Manifest); time.Since(began) < c.least || time.Since(began) > c.limit {
@@ -56,7 +56,7 @@ func waitForALateLane(t *testing.T, withholdEvery int, reply time.Duration, tooL
 	synctest.Test(t, func(t *testing.T) {
 		const interval = 100 * time.Millisecond
 		var s strain
-		end := s.begin(0)
+		end := s.begin(0).end
 		time.Sleep(maxDrain / 2)
 		end()
 		began := time.Now()
@@ -67,7 +67,7 @@ func waitForALateLane(t *testing.T, withholdEvery int, reply time.Duration, tooL
 			}
 			if s.noteLateArrival(); height%withholdEvery == 0 {
 				s.noteVainWait()
-				time.AfterFunc(reply+interval, s.begin(0))
+				time.AfterFunc(reply+interval, s.begin(0).end)
 			}
 			time.Sleep(interval)
 		}

@@ -58,10 +58,11 @@ const (
 type search struct {
 	End End
 
-	open   []*Call
-	winner *Call
-	usual  time.Duration // for a reply, if it is Bulk
-	most   int           // the bytes that it may have, by the largest of late
+	open     []*Call
+	winner   *Call
+	patience time.Duration // with its first holders
+	usual    time.Duration // for a reply, if it is Bulk
+	most     int           // the bytes that it may have, by the largest of late
 
 	began    time.Time
 	roundAt  time.Time // when the present round began, or will
@@ -74,7 +75,7 @@ type search struct {
 }
 
 func newSearch(now time.Time) search {
-	return search{began: now, asked: map[mesh.Peer]bool{}, lacks: map[mesh.Peer]bool{}, gone: map[mesh.Peer]bool{}, unread: map[mesh.Peer]time.Time{}}
+	return search{began: now, patience: patience, asked: map[mesh.Peer]bool{}, lacks: map[mesh.Peer]bool{}, gone: map[mesh.Peer]bool{}, unread: map[mesh.Peer]time.Time{}}
 }
 
 // Heard reports whether a peer was ever asked, and whether it has declined.
@@ -103,7 +104,7 @@ func (s *search) overdue(now time.Time, trip time.Duration) bool {
 		return true
 	}
 	last := len(s.open) - 1
-	return now.Sub(s.open[last].sent) >= min(max(patience+trip, 2*s.usual)<<min(last, 8), AttemptTimeout)
+	return now.Sub(s.open[last].sent) >= min(max(s.patience+trip, 2*s.usual)<<min(last, 8), AttemptTimeout)
 }
 
 // hear notes that a peer has not served the piece. One that goes on failing to read its batch log counts
