@@ -9,9 +9,9 @@ import (
 
 // From [Format4] on the council can change the block interval, so whatever is counted in heights and stands for a time must ask the [Book].
 
-// DefaultBlockInterval is the best that has been measured among 100 validators. Among four on quick machines, 50 ms shortens the wait.
-// Among 100 it gained nothing, and slow validators fall behind more easily. See journal/decisions/block-interval.md.
-const DefaultBlockInterval = 125 * time.Millisecond
+// DefaultBlockInterval is about the shortest that validators 80 ms apart can keep, with three heights in flight.
+// Heights lengthen by themselves where it does not pay. See journal/decisions/pace.md.
+const DefaultBlockInterval = 50 * time.Millisecond
 
 // DefaultWindow returns the heights that pass in a minute.
 func DefaultWindow(blockInterval time.Duration) format.Height {

@@ -99,6 +99,9 @@ type Lanes interface {
 	// Behind reports whether this node is behind with signatures, and so has little to cut.
 	Behind() bool
 
+	// Saturated reports whether this node's cores have little to spare.
+	Saturated() bool
+
 	// Outrun says that this node is still verifying a block well after others have vouched for it.
 	Outrun()
 

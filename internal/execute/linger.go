@@ -1,37 +1,41 @@
 package execute
 
 import (
-	"context"
 	"slices"
 	"time"
 
-	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/consensus/engine/contract"
 	"tidewater.example/megablock/internal/rules/order"
 )
 
-// lingerStep is how often a proposer without work looks for some. It is the least time between a lane's batches.
-const lingerStep = 5 * time.Millisecond
+// Each height costs a validator the same calls, votes and syncs however little it holds, and a certificate's storage.
+// So short heights are not worth having while there is no work, or while many validators are short of CPU. Those ask for relief.
+// A few stragglers get none, since a large network always has some. See journal/decisions/pace.md.
+const (
+	// Over one part in reliefPart of the power must ask. Liars can so add the difference between the two intervals to each wait, and no more.
+	reliefPart = 5
+	// reliefMemory is for how long after it has last trailed a validator asks, if it stays strained.
+	reliefMemory = time.Minute
+)
 
-// linger waits while a height would be empty, for as long as the round allows. Every height costs each node some CPU
-// and a certificate's storage, so an idle chain should make few. It leaves half of the round's time for what may come last.
-func (x *Executor) linger(ctx context.Context, round contract.Round) {
-	until := round.Deadline.Add(-round.Budget.Build / 2)
-	if round.Linger.Before(until) {
-		until = round.Linger
-	}
-	if time.Until(until) <= 0 {
-		return
+// Lingers reports whether a height had better be put off.
+func (x *Executor) Lingers(round contract.Round) bool {
+	if roster := x.history.Book().Now(); reliefPart*x.standings.powerSaying(flagNeedsRelief, roster, time.Now()) > roster.Total() {
+		return true
 	}
 	h, err := x.awaitOpen(ended, round.Height, isOf(round))
-	if err != nil || h.hasBacklog() {
-		return
+	return err == nil && !h.hasBacklog() && x.lanes.Waiting(0, 0, h.batchesBelow()) == 0
+}
+
+// needsRelief is called at each period, on one goroutine. It goes by half the lag at which a node trails, to act before that.
+func (x *Executor) needsRelief() bool {
+	switch {
+	case !x.Strained():
+		x.laggedAt = time.Time{}
+	case x.lags(x.nearHeights() / 2):
+		x.laggedAt = time.Now()
 	}
-	for time.Until(until) > 0 && x.lanes.Waiting(round.Number, round.Failed, h.batchesBelow()) == 0 {
-		if !wait.Sleep(ctx, min(lingerStep, time.Until(until))) {
-			return
-		}
-	}
+	return time.Since(x.laggedAt) < reliefMemory || x.lanes.Saturated()
 }
 
 // hasBacklog reports whether the heights below may have left work to settle.

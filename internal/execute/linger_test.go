@@ -4,22 +4,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/must"
 )
 
-func TestAProposerWaitsForWorkOnlyWhileItHasNone(t *testing.T) {
-	const linger = 75 * time.Millisecond
-	for name, want := range map[string]struct {
-		arrives, took time.Duration
-		backlog       bool
-		batches       int
-	}{
-		"nothing comes":   {arrives: time.Hour, took: linger},
-		"a batch is here": {batches: 1},
-		"a batch comes":   {arrives: 22 * time.Millisecond, took: 25 * time.Millisecond, batches: 1},
-		"a segment waits": {arrives: time.Hour, backlog: true},
+func TestAProposerLingersOnlyWhileItHasNoWork(t *testing.T) {
+	for name, want := range map[string]struct{ batch, backlog, lingers bool }{
+		"nothing is here": {lingers: true},
+		"a batch is here": {batch: true},
+		"a segment waits": {backlog: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			g := vaultGenesis(4)
@@ -28,15 +19,28 @@ func TestAProposerWaitsForWorkOnlyWhileItHasNone(t *testing.T) {
 			if want.backlog {
 				c.submit(touching("c"))
 			}
-			c.decide(0)
-			defer time.AfterFunc(want.arrives, func() { c.submit(touching("a")) }).Stop()
+			if c.decide(0); want.batch {
+				c.submit(touching("a"))
+			}
 			synctest.Wait()
-			round, began := c.round(0), time.Now()
-			round.Linger = began.Add(linger)
-			m := must.Get(format.ParseManifest(must.Get(c.nodes[0].Propose(t.Context(), round))))
-			if took := time.Since(began); took != want.took || len(m.Cut) != want.batches {
-				t.Errorf("%s: it cuts %d batches after %v", name, len(m.Cut), took)
+			if got := c.nodes[0].Lingers(c.round(0)); got != want.lingers {
+				t.Errorf("%s: it lingers: %t", name, got)
 			}
 		})
 	}
+}
+
+func TestAProposerLingersWhileTheValidatorsAreSaturated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.decide(0)
+		c.submit(touching("a"))
+		for _, saturated := range []bool{false, true, false} {
+			c.saturated.Store(saturated)
+			time.Sleep(time.Second)
+			if got := c.nodes[0].Lingers(c.round(0)); got != saturated {
+				t.Errorf("saturated: %t, and it lingers: %t", saturated, got)
+			}
+		}
+	})
 }

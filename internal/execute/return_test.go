@@ -216,3 +216,29 @@ func TestAProposerThatLacksTwoHeightsPassesOnlyBriskRounds(t *testing.T) {
 		}
 	})
 }
+
+// It may still lack links and lanes, and would then leave their batches out for a whole term.
+func TestAValidatorThatHasJustCaughtUpLeavesItsTermsToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := vaultGenesis(4)
+		g.BlockInterval.Duration = time.Second
+		c := newCluster(t, g)
+		n := c.nodes[3]
+		decide := func(heights int) {
+			for range heights {
+				c.commit(c.propose(0))
+			}
+			synctest.Wait()
+		}
+		n.stop()
+		decide(10)
+		n.start()
+		decide(10)
+		if !n.Declines(0, false) || !n.Declines(1, false) || n.Declines(2, false) || c.nodes[0].Declines(0, false) {
+			t.Error("it would lead or deputize at once, or the wrong turns are declined")
+		}
+		if decide(64); n.Declines(0, false) {
+			t.Error("it goes on declining")
+		}
+	})
+}

@@ -10,11 +10,13 @@ import (
 )
 
 // withAStrainedNode returns a cluster whose last node takes so long for every call that its receipts are late.
-func withAStrainedNode(t *testing.T) (*cluster, *node) {
-	g := vaultGenesis(4)
+func withAStrainedNode(t *testing.T) (*cluster, *node) { return withAStrainedNodeAmong(t, 4) }
+
+func withAStrainedNodeAmong(t *testing.T, validators int) (*cluster, *node) {
+	g := vaultGenesis(validators)
 	g.BlockInterval.Duration = 125 * time.Millisecond
 	c := newCluster(t, g)
-	n := c.nodes[3]
+	n := c.nodes[validators-1]
 	for _, p := range n.processes {
 		p.callTime.Store(int64(300 * time.Millisecond))
 	}
@@ -81,31 +83,32 @@ func TestAStrainEndsOnlyOnceTheNodeIsAsQuickAsTheOthers(t *testing.T) {
 	})
 }
 
-func TestHeightsLengthenOnlyWhileAStrainedNodeHasFallenBehind(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, n := withAStrainedNode(t)
-		// Each height is ready to be cut 50 ms after the last, and has work.
-		each := func(heights int) time.Duration {
-			began := time.Now()
-			for range heights {
-				c.submit(touching("a"))
-				round := c.round(0)
-				round.Linger = time.Now().Add(125 * time.Millisecond)
-				c.announce(must.Get(format.ParseManifest(must.Get(c.nodes[0].Propose(t.Context(), round)))))
-				time.Sleep(50 * time.Millisecond)
+func TestHeightsLengthenOnlyWhileManyAreStrainedAndHaveFallenBehind(t *testing.T) {
+	for validators, many := range map[int]bool{4: true, 5: false} {
+		synctest.Test(t, func(t *testing.T) {
+			c, n := withAStrainedNodeAmong(t, validators)
+			// lingered counts those of some heights that would have been put off, although each has work.
+			lingered := func(heights int) (count int) {
+				for range heights {
+					if c.submit(touching("a")); c.nodes[0].Lingers(c.round(0)) {
+						count++
+					}
+					c.announce(must.Get(format.ParseManifest(must.Get(c.nodes[0].Propose(t.Context(), c.round(0))))))
+					time.Sleep(50 * time.Millisecond)
+				}
+				return count
 			}
-			return time.Since(began) / time.Duration(heights)
-		}
-		each(30)
-		if took := each(10); took < 120*time.Millisecond || took > 130*time.Millisecond {
-			t.Errorf("while it is behind, a height takes %v", took)
-		}
-		for _, p := range n.processes {
-			p.callTime.Store(0)
-		}
-		each(50)
-		if took := each(10); took > 60*time.Millisecond {
-			t.Errorf("once it is as quick as the others, a height takes %v", took)
-		}
-	})
+			lingered(30)
+			if count := lingered(10); many && count < 10 || !many && count > 0 {
+				t.Errorf("while one of %d is behind, %d of 10 heights are put off", validators, count)
+			}
+			for _, p := range n.processes {
+				p.callTime.Store(0)
+			}
+			lingered(100)
+			if count := lingered(10); count > 0 {
+				t.Errorf("once it is as quick as the others, %d of 10 heights are put off", count)
+			}
+		})
+	}
 }

@@ -18,8 +18,8 @@ const (
 	slowestCheck = 200 * time.Microsecond
 	// speedMemory is the time in which a sample of the speed fades to 1/e.
 	speedMemory = 2 * time.Second
-	// busyPart is the part of its cores from which a node counts as busy.
-	busyPart = 0.5
+	// busyPart is the part of its cores from which a node counts as busy, and saturatedPart that for [Lanes.Saturated].
+	busyPart, saturatedPart = 0.5, 0.7
 	// leastSpeedPart is the part of its first speed that a node keeps, whatever else uses up its cores.
 	leastSpeedPart = 4
 
@@ -140,6 +140,13 @@ func (l *Lanes) Loaded() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.speedometer.isBusy() || l.pool.wasStarved(time.Now())
+}
+
+// Saturated reports whether the node's cores have so little to spare that longer heights would serve it better.
+func (l *Lanes) Saturated() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.speedometer.busy > saturatedPart*l.speedometer.cores
 }
 
 // applySpeed gives the door and the cuts the node's speed. On many cores the serial path is the limit, which idle cores

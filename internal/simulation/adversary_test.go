@@ -239,6 +239,8 @@ type crookedChain struct {
 
 func (crookedChain) Work(format.Height, int, int) time.Duration { return 0 }
 
+func (crookedChain) Lingers(engine.Round) bool { return false }
+
 func (crookedChain) LeftOut(format.Height) time.Time { return time.Time{} }
 
 func (crookedChain) Declines(int, bool) bool { return false }

@@ -18,6 +18,7 @@ const (
 type Meter struct {
 	trips, builds [window]time.Duration
 	samples       int
+	steps         [window]time.Duration // newest first
 }
 
 // Decided takes a deciding round: how long after its opening the proposal arrived, and how
@@ -39,6 +40,15 @@ func (m *Meter) Decided(round int, proposal, votes time.Duration) {
 		m.samples++
 	}
 }
+
+// Precommitted takes how long a height took to be decided, once it had both a polka and a decided parent.
+func (m *Meter) Precommitted(step time.Duration) {
+	copy(m.steps[1:], m.steps[:])
+	m.steps[0] = step
+}
+
+// Step returns how long that usually takes, which is the least time between two heights. It is zero at first.
+func (m *Meter) Step() time.Duration { return slices.Sorted(slices.Values(m.steps[:]))[window/2] }
 
 // Measures returns the measures for a megablock that this node expects to take some work to
 // build. They are higher if proposals have lately taken longer, as they do on slow machines.

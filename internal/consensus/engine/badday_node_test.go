@@ -74,7 +74,7 @@ func (d *day) startNode(ctx context.Context, i int, fs vfs.FS, app *costedApp) *
 	})
 	runtime.GOMAXPROCS(procs)
 	source := catchup.New(catchup.Config{
-		Genesis: g, Network: n, Blame: record, History: store, Log: log, Engine: e, Held: lanes.Held, Logger: logger,
+		Genesis: g, Network: n, Blame: record, History: store, Log: log, Engine: e, Held: lanes.Held, Published: lanes.Published, Logger: logger,
 		Applications: []protocol.Application{app}, Snapshots: true, Scale: *txScale,
 		ServeRate: catchup.DefaultServeRate / *txScale, BackfillRate: catchup.DefaultBackfillRate / *txScale,
 	})

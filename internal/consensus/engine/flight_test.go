@@ -174,3 +174,36 @@ func TestARestartRepeatsNoFirstPrevote(t *testing.T) {
 		}
 	})
 }
+
+// Blocks that were cut every 50 ms would each wait for three of these steps.
+func TestBlocksDoNotQueueBehindSlowPrecommits(t *testing.T) {
+	const work, signing = 20 * time.Millisecond, 60 * time.Millisecond
+	const step, unqueued = signing + rigTrip, work + rigVerify + 3*rigTrip + signing
+	inRegionsAt(t, shortInterval, 0, []int64{1, 1, 1, 1}, func(t *testing.T, r *rig) {
+		r.work.Store(int64(work))
+		r.strike(fault{signing: signing}, 1, 2, 3)
+		r.watch(4 * time.Second)
+		heights := r.watch(4 * time.Second)
+		var flights time.Duration
+		for _, h := range heights {
+			flights += h.decided.Sub(h.began)
+		}
+		if mean, each := flights/time.Duration(len(heights)), 4*time.Second/time.Duration(len(heights)); mean > unqueued*11/10 || each > step*12/10 {
+			t.Errorf("a block is decided %v after its cut, and a height takes %v", mean, each)
+		}
+	})
+}
+
+func TestHeightsLengthenWhileTheChainLingers(t *testing.T) {
+	inFlight(t, 4, func(*arena) {}, func(t *testing.T, a *arena) {
+		for _, want := range []time.Duration{calmInterval, shortInterval} {
+			for _, s := range a.seats {
+				s.chain.lingering.Store(want == calmInterval)
+			}
+			a.failedRounds(0, 8)
+			if each, failed := a.pace(0, 80); each < want*49/50 || each > want*21/20 || failed > 0 {
+				t.Errorf("a height takes %v and not %v, and %d rounds have failed", each, want, failed)
+			}
+		}
+	})
+}

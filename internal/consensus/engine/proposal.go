@@ -55,8 +55,8 @@ func (s *session) lead(depth int) (due time.Time) {
 	case valid != nil:
 		s.propose(f, turn, valid.held, valid.Polka)
 	case b == nil || b.turn != turn || open && b.early && b.ended.Load() != nil && b.err != nil:
-		if time.Now().Before(f.slot) {
-			return f.slot
+		if due := s.cutDue(depth, time.Now()); time.Now().Before(due) {
+			return due
 		}
 		f.dropBuild()
 		b = &draft{turn: turn, round: s.roundAt(f, turn, s.voter.self), early: !open}
@@ -65,6 +65,7 @@ func (s *session) lead(depth int) (due time.Time) {
 	default:
 		if block, err := s.complete(f.parent, b); err == nil {
 			s.propose(f, turn, block, nil)
+			s.reviewBuild(b)
 		} else if s.ctx.Err() == nil {
 			s.log.Warn("passing a turn to propose", "height", turn.Height, "round", turn.Round, "error", err)
 			s.pass(f, turn)

@@ -62,7 +62,7 @@ func (s *session) reviewProposer() {
 	}
 	place, waits := s.inbox.placeOf(turn), s.pacer.budget
 	// If every disk stutters, the next proposer will do no better.
-	took := time.Since(later(s.pacer.opened, s.flights[0].linger)) - s.store.saving.expected()
+	took := time.Since(later(s.pacer.opened, s.paced(s.flights[0], calmInterval))) - s.store.saving.expected()
 	// While a third is away the others are no quorum, so a proposer must see its lateness as they do.
 	if p.author == s.voter.self {
 		took += waits.Trip
@@ -73,6 +73,15 @@ func (s *session) reviewProposer() {
 	}
 	if complaint := s.review.note(seen); complaint != "" {
 		s.complain(place, complaint)
+	}
+}
+
+// reviewBuild comes after each new proposal of this validator. Voters would put up with slow builds for seconds, since
+// the heights in flight hide much of each. So a proposer that has taken over twice as long as the one before it hands on at once.
+func (s *session) reviewBuild(b *draft) {
+	place, took := s.inbox.placeOf(b.turn), b.ended.Load().Sub(b.began)
+	if s.othersAge > 0 && took > 2*s.othersAge+leastLag && s.proposers.post(place).Place <= 1 {
+		s.complain(place, "late")
 	}
 }
 

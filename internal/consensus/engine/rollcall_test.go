@@ -31,7 +31,10 @@ type slowKey struct {
 }
 
 func (k slowKey) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
-	time.Sleep(k.player.fault().signing)
+	k.player.host().work(k.player.fault().signing)
+	if h := k.player.host(); h != nil {
+		h.work(4 * time.Millisecond) // for its syncs
+	}
 	return k.Signer.Sign(random, message, options)
 }
 

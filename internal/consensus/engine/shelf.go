@@ -3,6 +3,7 @@ package engine
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cometbft/cometbft/types"
 
@@ -14,18 +15,19 @@ import (
 
 // A shelf holds what has arrived for one height. Every signature on it has been checked. The [inbox]'s lock guards it.
 type shelf struct {
-	roster    *roster
-	pushes    []int                // by validator
-	voters    []Voter              // by validator
-	votes     *tendermint.Votes    // of the rounds that have been reached
-	early     [][]signer.Statement // by validator: its votes in the others
-	proposals map[int]*proposal    // by round: the first to come, and in round 0 the one that the session has picked
-	firsts    []*proposal          // all those of round 0
-	passes    map[wire.Pass]*passes
-	below     *format.Hash // the header of the decided block below, once there is one
-	count     *count       // nil until a block is verified
-	valid     *validBlock  // of the latest round; may be nil
-	locked    *heldBlock   // the last that this validator has precommitted; may be nil
+	roster     *roster
+	pushes     []int                // by validator
+	voters     []Voter              // by validator
+	votes      *tendermint.Votes    // of the rounds that have been reached
+	early      [][]signer.Statement // by validator: its votes in the others
+	proposals  map[int]*proposal    // by round: the first to come, and in round 0 the one that the session has picked
+	firsts     []*proposal          // all those of round 0
+	passes     map[wire.Pass]*passes
+	firstPolka time.Time    // when round 0 got its polka, or zero
+	below      *format.Hash // the header of the decided block below, once there is one
+	count      *count       // nil until a block is verified
+	valid      *validBlock  // of the latest round; may be nil
+	locked     *heldBlock   // the last that this validator has precommitted; may be nil
 }
 
 func newShelf(r *roster) *shelf {

@@ -124,6 +124,8 @@ func (*stage) Outrun() {}
 
 func (*stage) Behind() bool { return false }
 
+func (*stage) Saturated() bool { return false }
+
 func (*stage) LastFetch() time.Time { return time.Time{} }
 
 func (s *stage) Transcript(context.Context, format.Hash, mesh.Peer) ([]byte, error) {
