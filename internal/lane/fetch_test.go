@@ -23,6 +23,7 @@ import (
 
 const (
 	roundTrip = 80 * time.Millisecond
+	nextTrip  = 2 * time.Millisecond
 	budget    = 200 * time.Millisecond // a voter's, at that round trip
 	proposer  = 1
 )
@@ -52,6 +53,7 @@ const (
 	emptyHanded
 	distant  // it is honest, and takes a second longer
 	dawdling // it is empty-handed too, and takes a fifth of the stage's age to say so
+	nextDoor // it is honest, and only [nextTrip] away
 )
 
 func onStage(t *testing.T, validators int, test func(t *testing.T, s *stage)) {
@@ -114,6 +116,8 @@ func (s *stage) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, request []
 		wait.Sleep(ctx, time.Since(s.began)/5)
 	}
 	switch {
+	case manner == nextDoor:
+		time.Sleep(nextTrip)
 	case !wait.Sleep(ctx, roundTrip):
 		return nil, ctx.Err()
 	case manner == lying:
@@ -241,6 +245,40 @@ func TestANeighbourThatHasHelpedSparesTheProposer(t *testing.T) {
 				t.Errorf("it asked %v, and not %v", asked, want)
 			}
 			time.Sleep(2 * time.Second)
+		}
+	})
+}
+
+// Of six neighbours, two are silent from the start, and one falls silent after it has helped.
+func TestSilentNeighboursCostLittleAndOnlyOnce(t *testing.T) {
+	onStage(t, 31, func(t *testing.T, s *stage) {
+		s.mu.Lock()
+		for neighbour := mesh.Peer(25); neighbour < 31; neighbour++ {
+			s.hintRooms[neighbour].probed(time.Millisecond, false, time.Now())
+			s.manners[neighbour] = nextDoor
+		}
+		s.mu.Unlock()
+		s.manners[25], s.manners[26] = silent, silent
+		var total time.Duration
+		for height := range 20 {
+			_, cut := s.withheld(3, 1)
+			// Each height has a proposer of its own, so no open request is one of its source's.
+			began := time.Now()
+			s.takeAsked()
+			must.Get(s.Batches(t.Context(), cut, mesh.Peer(1+height)))
+			took := time.Since(began)
+			if total += took; took > 2*maxGrace+roundTrip {
+				t.Errorf("height %d takes %v", height, took)
+			}
+			if asked := s.takeAsked(); height == 10 {
+				s.guard.Lock()
+				s.manners[slices.Max(asked)] = silent
+				s.guard.Unlock()
+			}
+			time.Sleep(250 * time.Millisecond)
+		}
+		if limit := 20*(maxGrace+nextTrip) + 2*roundTrip + maxGrace; total > limit {
+			t.Errorf("they take %v in all, want at most %v", total, limit)
 		}
 	})
 }

@@ -14,7 +14,7 @@ import (
 func TestAThirdThatIsAskedFirstCannotDrawOutAFetch(t *testing.T) {
 	onStage(t, 100, func(t *testing.T, s *stage) {
 		for peer := range mesh.Peer(33) {
-			s.manners[proposer+peer], s.helpful[proposer+peer] = dawdling, true
+			s.manners[proposer+peer], s.helped[proposer+peer] = dawdling, roundTrip
 		}
 		_, cut := s.withheld(3, 1)
 		took, _ := s.vote(t, cut, 2*time.Hour)
