@@ -235,7 +235,7 @@ func TestHoldingsGoOnlyToComingProposersAndShareTheBatchesPackets(t *testing.T) 
 		l.findListeners()
 		for _, b := range newChain(1, 20, newTxs(1)) {
 			l.receiveBatch(1, b.Bytes)
-			l.tellWithBatch()
+			l.tellWithBatch(TopicHoldings)
 			for range 2 {
 				time.Sleep(l.limits.period / 2)
 				l.tell(TopicHoldings, l.tellPeriod()*7/4)

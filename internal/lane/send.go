@@ -149,11 +149,7 @@ func (l *Lanes) sendWithVote() {
 	defer s.mu.Unlock()
 	s.voted = time.Now()
 	weight := l.waiting()
-	l.mu.Lock()
-	full := l.book.Now().Sum(func(peer int) bool { return !l.hintRooms[peer].isOpen(s.voted) })
-	l.mu.Unlock()
-	// If our links are full, votes must not queue behind the lane.
-	if weight > escortWeight || full >= l.book.Now().Blocking() {
+	if !l.fitsAmongVotes(weight) {
 		return
 	}
 	if weight > 0 && s.voted.Sub(s.left) >= l.limits.period/4 {
@@ -163,9 +159,19 @@ func (l *Lanes) sendWithVote() {
 	l.tell(TopicHoldings.WithVotes(), l.tellPeriod()/2)
 }
 
+// fitsAmongVotes reports whether so much of our lane may use the votes' connections. If our links are full, votes must not queue behind it.
+func (l *Lanes) fitsAmongVotes(weight int) bool {
+	now := time.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.sender.escorted && weight <= escortWeight && l.book.Now().Sum(func(peer int) bool { return !l.hintRooms[peer].isOpen(now) }) < l.book.Now().Blocking()
+}
+
 // depart hands off what exceeds our share, and sends the rest in batches. The sender's lock is held.
+//
+// A small batch takes the votes' connections even without a vote. Those carry data both ways, so it needs no packet to acknowledge it.
 func (l *Lanes) depart(withVote bool) {
-	s, now := l.sender, time.Now()
+	s, now, light := l.sender, time.Now(), withVote || l.fitsAmongVotes(l.waiting())
 	l.mu.Lock()
 	handOffs := l.intake.divide(now, l.pool.height, func() int { return l.nextTaker(&s.turn) })
 	for _, h := range handOffs {
@@ -179,18 +185,20 @@ func (l *Lanes) depart(withVote bool) {
 	}
 	for h, hints := l.seal(s.last); h != nil; h, hints = l.seal(s.last) {
 		batchTopic, message := packBatch(h.Batch)
-		hintsTopic := TopicHints
-		if withVote && len(h.Bytes) <= mesh.LightBytes {
-			batchTopic, hintsTopic = batchTopic.WithVotes(), hintsTopic.WithVotes()
-		} else {
-			l.tellWithBatch()
+		hintsTopic, holdingsTopic := TopicHints, TopicHoldings
+		if light && len(h.Bytes) <= mesh.LightBytes {
+			batchTopic, hintsTopic, holdingsTopic = batchTopic.WithVotes(), hintsTopic.WithVotes(), holdingsTopic.WithVotes()
+			batchTopic.Rides = withVote
+		}
+		if !batchTopic.Rides {
+			l.tellWithBatch(holdingsTopic)
 		}
 		if hints != nil {
 			l.broadcast(hintsTopic, hints, l.unhinted()...)
 		}
 		l.broadcast(batchTopic, message)
 		s.last, s.left, s.unstored = h.Batch, now, append(s.unstored, h)
-		if withVote {
+		if light = false; withVote {
 			return
 		}
 	}

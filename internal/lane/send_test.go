@@ -16,6 +16,7 @@ type platform struct {
 	*stage
 	mu            sync.Mutex
 	alone, riding int
+	apart         int // from the votes' connections
 	admitted      map[format.ID]time.Time
 	longest       time.Duration
 }
@@ -26,10 +27,13 @@ func (p *platform) Broadcast(topic mesh.Topic, message []byte) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if topic.Class == mesh.Votes {
+	if topic.Rides {
 		p.riding++
 	} else {
 		p.alone++
+	}
+	if topic.Class != mesh.Votes {
+		p.apart++
 	}
 	for _, tx := range must.Get(format.ParseBatch(message)).Txs {
 		p.longest = max(p.longest, time.Since(p.admitted[tx.ID]))
@@ -82,6 +86,9 @@ func TestBatchesShareThePacketsOfVotes(t *testing.T) {
 			}
 			p.mu.Lock()
 			defer p.mu.Unlock()
+			if heavy := c.more > 0; heavy != (p.apart > 0) {
+				t.Errorf("%s: %d batches kept off the votes' connections", name, p.apart)
+			}
 			if p.alone > c.mostAlone || p.longest > c.longest || len(p.admitted) > 0 {
 				t.Errorf("%s: %d batches left alone and %d with votes, the longest wait was %v, and %d transactions are left",
 					name, p.alone, p.riding, p.longest, len(p.admitted))

@@ -65,8 +65,7 @@ func (l *Lanes) findListeners() {
 }
 
 // tellWithBatch is called just before one of our batches leaves, so that the holdings share its packet.
-func (l *Lanes) tellWithBatch() {
-	riding := TopicHoldings
+func (l *Lanes) tellWithBatch(riding mesh.Topic) {
 	riding.Rides = true
 	l.tell(riding, l.tellPeriod()*3/4)
 }

@@ -104,7 +104,7 @@ func (m *Mesh) authenticate(ctx context.Context, socket net.Conn, awaitTurn func
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
-	limitRetransmission(socket)
+	tune(socket, l.class)
 	c := newConn(l, socket, stream)
 	m.identity.establish(c, stream.ConnectionState())
 	c.openingTicks = m.now.Load() - began

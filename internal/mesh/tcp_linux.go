@@ -9,10 +9,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// limitRetransmission makes the kernel give up a connection whose bytes go
+// priorities let votes pass the machine's other packets in a queue with bands, such as fq or pfifo_fast.
+// Linux calls 6 interactive. No packet is marked, so no other machine goes by it.
+var priorities = [classCount]int{Votes: 6}
+
+// tune gives a socket its class's priority, and makes the kernel give it up if its bytes go
 // unacknowledged. That catches the one that dies while the peer's others work.
-// It is a refinement, so failure is ignored.
-func limitRetransmission(socket net.Conn) {
+// Both are refinements, so failure is ignored.
+func tune(socket net.Conn, class Class) {
 	tcp, ok := socket.(*net.TCPConn)
 	if !ok {
 		return
@@ -20,6 +24,7 @@ func limitRetransmission(socket net.Conn) {
 	if raw, err := tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(writeTimeout.Milliseconds()))
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_PRIORITY, priorities[class])
 		})
 	}
 }

@@ -9,6 +9,6 @@ import (
 
 // Only Linux's TCP is tuned. Elsewhere heartbeats and write deadlines must do.
 
-func limitRetransmission(net.Conn) {}
+func tune(net.Conn, Class) {}
 
 func adviseOnTCP(*slog.Logger) {}
