@@ -45,3 +45,18 @@ In `inject` the restricted lanes kept the backlog of signatures from ever emptyi
   Now a voter that sees an old batch left out tells everyone its holdings once, and counts the batch only when a quorum holds it.
 - **The first missing batch, by number, stood for the oldest.** An owner could hide a withheld batch by sending a fresh one with a lower number. The hoarder of the engine's tests did so by accident.
 - **Clearing batches that had expired on arrival** let a flood of them keep its lane full. Polls had skipped those too.
+
+## Silent neighbours
+
+A voter that lacks a batch asks a neighbour, and the proposer too unless that neighbour has helped before. A silent neighbour was never blamed, since the proposer had been asked at the same moment, so a third of the draws went on being lost.
+One with an overdue request is now drawn last. One that has helped is waited for twice as long as it then took, and after that the proposer and a second neighbour are asked together.
+
+These are the fetches that needed a request in `TestBadDay -day 40 -fault withhold -seconds 16`, in the 8 s with most of them. Each includes 25 ms in which the batch may come by itself.
+
+| ms, seeds 1 and 2 | Median | 90% | 97% |
+|---|---|---|---|
+| Before | 38 to 42 | 96 to 116 | 137 to 158 |
+| After | 37 to 42 | 82 to 110 | 113 to 136 |
+
+The receipts' p99 went from 1,529 to 1,205 ms with one seed and from 2,002 to 2,623 with the other, so it shows nothing. **In that rig a third that is paused costs more than one that withholds:** 1,644 and 2,793 ms.
+Both wait for the slowest machine that is needed, and the worst runs are those in which the proposer fails at the onset and the next heights each lose a round.

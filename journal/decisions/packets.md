@@ -47,3 +47,16 @@ Two validators now send their votes on the connection that the one with the lowe
 Linux acknowledges more than one full packet at once, so with packets of 1,500 bytes a vote that carries a batch will gain less. That was not measured.
 
 A key that runs twice was the difficulty: messages must reach the process at the validator's address, and not whichever has dialled last. So both connections are still made, and each process names itself on them. A connection is shared only if the names match.
+
+## Small batches without a vote
+
+At 30,000 a second about half of a lane's batches still left on a timer, on a connection of their own, and each was acknowledged in a packet of its own. They now take the votes' connections too, under the same bounds as those that ride.
+Sixteen validators were given the period of 100, and each the 300 transactions a second that it would have among 100. These are all of a node's TCP packets, its clients' included, on loopback.
+
+| A second | Packets sent | With data | Bare acknowledgements |
+|---|---|---|---|
+| Before, one run | 1,339 | 810 | 529 |
+| After, two runs | 1,119; 1,108 | 794; 777 | 325; 330 |
+
+That is a sixth fewer. The CPU did not move measurably, since sixteen have a sixth of the packets of 100, and loopback's are cheap. With packets of 1,500 bytes such a batch fills two, which Linux acknowledges at once, so it will gain less.
+The votes' sockets also have Linux's interactive priority now. That acts only in a queue with bands on a full uplink, and was not measured.
