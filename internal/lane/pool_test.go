@@ -210,6 +210,20 @@ func TestStuckLanesLeaveTheOthersTheirCredit(t *testing.T) {
 	}
 }
 
+// Otherwise a queue would hold half as long of large transactions as of small ones.
+func TestTheDoorWeighsItsQueueAsItsSpeed(t *testing.T) {
+	p, _ := testPool(4)
+	var meter speedometer
+	chain := newChain(3, 5, []*format.Tx{denseBundle(format.Hash{})})
+	p.addValid(chain...)
+	if meter.note(chain); p.atDoor(0, 0).Others != meter.ordered || p.atDoor(3, 0).Own != meter.ordered || meter.ordered >= p.weight {
+		t.Errorf("the door has %+v and %+v, the speed %d and the lanes %d", p.atDoor(0, 0), p.atDoor(3, 0), meter.ordered, p.weight)
+	}
+	if p.order(1, chain); p.atDoor(3, 0).Own != 0 {
+		t.Errorf("%+v is left", p.atDoor(3, 0))
+	}
+}
+
 // A validator that has stopped misbehaving leaves batches behind that only some peers hold.
 func TestStrayBatchesDoNotHoldUpALane(t *testing.T) {
 	p, rs := testPool(4)

@@ -34,6 +34,9 @@ const (
 	// The long one falls to overloadQueue as what is offered rises from that speed to twice as much.
 	longQueue, overloadQueue, shortQueue = 1600 * time.Millisecond, 500 * time.Millisecond, 150 * time.Millisecond
 	usualInterval                        = 125 * time.Millisecond
+	// The heights in flight alone hold more than the short queue once a node is at 60% of its speed. So while all that is offered is
+	// within busyPart of that, even a dominant application may wait busyWait to be ordered. That falls to nothing at the speed.
+	busyPart, busyWait = 0.7, 500 * time.Millisecond
 	// floodOffer is how many times as much as all the others a flooded application is offered.
 	// Clients' retries add less than that, so the largest application does not become a flood by having been refused.
 	floodOffer = 2
@@ -231,7 +234,8 @@ type Group struct {
 	lanes  Lanes
 	level  float64 // the usage that is assured for each unit of share
 	used   float64 // by all applications, each divided by its share
-	load   float64 // how many times the node's speed is offered
+	load   float64 // how many times the node's speed is offered, without what is refused of a flood
+	busy   float64 // the weight that may be unordered on a day that is merely busy
 
 	entered []entry
 }
@@ -254,13 +258,16 @@ func (d *Door) Begin(source string, lanes Lanes, now time.Time) *Group {
 			}
 		}
 	}
+	var carried, wanted float64 // weight a second
 	for i := range d.apps {
 		offered := d.apps[i].offered()
+		carried, wanted = carried+d.apps[i].all()/memory.Seconds(), wanted+offered/memory.Seconds()
 		if offered > 0 && g.isDominant(i) {
 			offered = d.apps[i].all() // A flood must not shorten the others' queue.
 		}
 		g.load += offered / (d.speed * memory.Seconds())
 	}
+	g.busy = carried * busyWait.Seconds() * min((1-wanted/d.speed)/(1-busyPart), 1)
 	// It fills like water: those that use less than their share leave the rest to the others.
 	slices.SortFunc(active, func(a, b *usage) int { return cmp.Compare(a.all()/a.share, b.all()/b.share) })
 	left := assuredPart * d.speed * memory.Seconds()
@@ -333,11 +340,10 @@ func (g *Group) isDominant(app int) bool {
 // queue returns the weight that may be unordered in all lanes.
 func (g *Group) queue(dominant bool) float64 {
 	extra := max(g.charter.BlockInterval.Duration-usualInterval, 0)
-	length := (longQueue + extra).Seconds() - min(max(g.load-1, 0), 1)*(longQueue-overloadQueue).Seconds()
 	if dominant {
-		length = (shortQueue + extra).Seconds()
+		return g.speed*extra.Seconds() + max(g.speed*shortQueue.Seconds(), g.busy)
 	}
-	return g.speed * length
+	return g.speed * ((longQueue + extra).Seconds() - min(max(g.load-1, 0), 1)*(longQueue-overloadQueue).Seconds())
 }
 
 // fits reports whether this validator may have so much of what all may have: an equal part, or what the others leave.

@@ -264,6 +264,14 @@ func TestABusyDayIsNoFlood(t *testing.T) {
 	}
 }
 
+// The heights in flight hold more than the short queue, and no refusal would make them quicker.
+func TestOneApplicationMayHaveMostOfABusyDay(t *testing.T) {
+	w, flows := newTown(4, 1), []*flow{singles("ledger", speed*0.65), singles("names", speed*0.05)}
+	w.pace = 8 * interval / 5
+	w.run(5*time.Second, flows...)
+	wantServed(t, 2*w.pace+interval, flows...)
+}
+
 // A height of a slow network must be large, or it cannot keep the rate.
 func TestSlowHeightsLowerNoRate(t *testing.T) {
 	w, flows := newTown(4, 1), mix(speed*0.8)
