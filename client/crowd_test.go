@@ -27,6 +27,33 @@ func TestACrowdIsSentNoCopies(t *testing.T) {
 	}
 }
 
+// Just beyond its highest rate a network is slow, but refuses nothing yet. So it seems to a client that lacks CPU.
+func TestASlowNetworkThatRefusesNothingIsSentNoCopies(t *testing.T) {
+	for _, validators := range []int{4, 100} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newModel(t, validators)
+			m.crowd, m.takesAll = true, true
+			m.run(3 * time.Second)
+			m.copies = 0
+			if sent := m.run(6 * time.Second).sent; m.copies > sent/100 {
+				t.Errorf("%d validators: %d copies beside %d transactions", validators, m.copies, sent)
+			}
+		})
+	}
+}
+
+func TestASlowNetworkThatRefusesNothingStillGetsRoundANodeThatSwallows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 4)
+		m.crowd, m.takesAll = true, true
+		m.run(3 * time.Second)
+		m.set(swallowing, isNear)
+		during := m.run(time.Second)
+		m.run(12 * time.Second)
+		m.expect("swallowed", during, 10*time.Second, 3)
+	})
+}
+
 func TestACrowdStillGetsRoundANodeThatSwallows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newModel(t, 4)

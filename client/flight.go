@@ -303,7 +303,9 @@ func (g *guard) prospect(f *flight) prospect {
 		heights: g.Height() - f.sentAt, blockInterval: g.interval(),
 	}
 	p.flowing = p.age >= defaultAfter && g.hedger.isFlowing(g.now)
-	p.crowded = g.crowds.has(f.footprint, g.now) && g.hedger.isSlow(f.footprint, p.blockInterval, g.now)
+	trails := f.session != nil && f.session.flow.trails(g.now)
+	p.crowded = (trails || g.crowds.has(f.footprint, g.now)) && g.hedger.isSlow(f.footprint, p.blockInterval, g.now)
+	p.failing = p.failing && (!p.crowded || !trails)
 	// Other refusals are about one node, and the next may have room at once.
 	if refusal, ok := errors.AsType[*Error](f.lastErr); ok && f.session == nil && refusal.Backlog {
 		p.backlog, p.retryAfter = true, refusal.RetryAfter
@@ -491,6 +493,7 @@ func (g *guard) learn(f *flight, endpoint int, receipt *Receipt) {
 		g.hedger.settle(f.footprint, f.launched, g.now)
 		if f.session != nil && len(f.watching) == 1 { // or else an earlier attempt may have done it
 			g.backoff.settle(f.footprint, g.now.Sub(f.sent), g.interval(), g.now)
+			f.session.flow.deliver(g.now.Sub(f.sent), g.interval(), g.now)
 		}
 	}
 	switch {

@@ -27,7 +27,7 @@ type prospect struct {
 	heights           format.Height // verified since it was sent
 	blockInterval     time.Duration
 	flowing           bool // other submissions have lately settled
-	crowded           bool // the network refuses others like it, and keeps all that it admits waiting: see [crowds]
+	crowded           bool // all others like it are kept waiting too: see crowd.go
 }
 
 // A verdict says what is the matter with an attempt.
@@ -191,7 +191,11 @@ func (h *hedger) settle(f footprint, sent, now time.Time) {
 
 // isSlow reports whether, for anything that a transaction may wait for, none has settled that was sent as lately as it should have been.
 func (h *hedger) isSlow(f footprint, blockInterval time.Duration, now time.Time) bool {
-	return !h.overtaken(f, now.Add(-spread-2*blockInterval-2*slack))
+	return !h.overtaken(f, now.Add(-promptWithin(blockInterval)))
+}
+
+func promptWithin(blockInterval time.Duration) time.Duration {
+	return spread + 2*blockInterval + 2*slack
 }
 
 func (h *hedger) isFlowing(now time.Time) bool {

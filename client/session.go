@@ -63,6 +63,7 @@ type session struct {
 	link *link
 	wake wait.Bell
 	end  context.CancelFunc
+	flow flow
 
 	queue       [][]byte // not yet written
 	queuedBytes int
@@ -92,7 +93,7 @@ func (c *Client) send(endpoint int, sent sending, encoded []byte) *session {
 	s := l.session
 	if s == nil {
 		ctx, end := context.WithCancel(c.life)
-		s = &session{link: l, wake: wait.NewBell(), end: end}
+		s = &session{link: l, wake: wait.NewBell(), end: end, flow: flow{began: time.Now()}}
 		l.session = s
 		c.spawn(func() { c.runSession(ctx, s) })
 	}

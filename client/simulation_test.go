@@ -128,6 +128,8 @@ type model struct {
 	// crowd makes all nodes refuse every other submission for a backlog, leave their streams unread for
 	// 600 ms in every 800, and differ by up to 1.5 s in how long their lanes wait.
 	crowd bool
+	// takesAll makes that crowd refuse nothing.
+	takesAll bool
 	// doubt is how much later the honest nodes' lanes are cut, as liars can bring about.
 	doubt time.Duration
 	rand  *rand.Rand
@@ -158,7 +160,7 @@ func newModel(t *testing.T, validators int) *model {
 	m := &model{Client: c, t: t, latency: modelLatency, ordered: map[format.ID]format.Height{}, sightings: map[format.ID]sighting{}}
 	m.rand = rand.New(rand.NewPCG(2, 0))
 	for i, l := range c.links() {
-		n := &modelNode{model: m, session: &session{link: l, wake: wait.NewBell()}}
+		n := &modelNode{model: m, session: &session{link: l, wake: wait.NewBell(), flow: flow{began: time.Now()}}}
 		if !isNear(i) {
 			n.trip = 80 * time.Millisecond
 		}
@@ -284,7 +286,7 @@ func (m *model) refusal(c conduct, id format.ID) *apiv1.Error {
 		return &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_OVERLOADED, Backlog: true}
 	case c == stalling:
 		return &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_BACKLOG, RetryAfterMs: 3_600_000}
-	case m.crowd && m.rand.IntN(2) > 0:
+	case m.crowd && !m.takesAll && m.rand.IntN(2) > 0:
 		return &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_OVERLOADED, RetryAfterMs: 250, Backlog: true}
 	case m.surges && id[len(id)-1]%2 == 1 && m.rand.IntN(5) > 0:
 		return &apiv1.Error{Code: m.surgeCode, RetryAfterMs: 5000, Backlog: true}
