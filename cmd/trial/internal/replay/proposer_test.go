@@ -33,6 +33,7 @@ var (
 	buildTxs    = flag.Int("txs", 30_000, "the transactions of each cut of BenchmarkBuild and BenchmarkFlood")
 	buildCount  = flag.Int("builds", 30, "how many heights they measure, after a third as many")
 	buildStream = flag.String("stream", "steady", "steady, or pool or price for the bundles of that workload")
+	buildPeople = flag.Int("accounts", 1_000_000, "how many accounts the genesis has")
 	buildRules  = flag.Uint64("rules", math.MaxUint64, "the highest rules that the charter gives an application")
 )
 
@@ -91,6 +92,7 @@ func buildWorkload() *workload.Workload {
 		crowd.Payload = payload
 		w.Streams["main"] = crowd
 	}
+	w.Accounts = *buildPeople
 	return w
 }
 
