@@ -53,7 +53,10 @@ func FuzzReplies(f *testing.F) {
 		_, _ = r.historyPage(history, decode[apiv1.GetHistoryResponse](b))
 		_, _ = r.terms(decode[apiv1.GetLinksResponse](b))
 		_, _ = r.trace(decode[apiv1.DryRunResponse](b))
-		_, _ = r.answer(query, format.Part(0), decode[apiv1.QueryResponse](b))
+		_, _ = r.answer(query, format.Part(0), decode[apiv1.QueryResponse](b), func(a format.Attestation, said *apiv1.Attestation) error {
+			_ = c.Roster(0).Attestors(a, said.GetSignatures())
+			return ErrUnverifiable
+		})
 		s := &session{link: c.links()[0], unanswered: make([]sending, 1)}
 		d, err := c.unpack(s, decode[apiv1.SubmitStreamResponse](b))
 		if c.settleAll(s, d.receipts); err == nil {

@@ -77,12 +77,12 @@ func (c *Client) readSome(ctx context.Context, application string, part format.P
 		if err != nil {
 			return nil, err
 		}
-		return r.answers(part, keys, response.Msg)
+		return r.answers(part, keys, response.Msg, c.attestedBy(ctx, l))
 	})
 	return copy(into, answers), err
 }
 
-func (r reading) answers(part format.Part, keys [][]byte, reply *apiv1.QueryResponse) ([]Answer, error) {
+func (r reading) answers(part format.Part, keys [][]byte, reply *apiv1.QueryResponse, attested attestor) ([]Answer, error) {
 	reads := reply.GetReads()
 	if len(reads) == 0 || len(reads) > len(keys) {
 		return nil, unverifiable("%d reads of %d keys", len(reads), len(keys))
@@ -92,15 +92,22 @@ func (r reading) answers(part format.Part, keys [][]byte, reply *apiv1.QueryResp
 		return nil, err
 	}
 	sub, _ := certificate.Manifest.SubBlock(part)
-	answers := make([]Answer, len(reads))
+	answers, claimed := make([]Answer, len(reads)), format.Attestation{Root: sub.Root}
 	for i, read := range reads {
 		if !bytes.Equal(read.GetKey(), keys[i]) {
 			return nil, unverifiable("a proof is not for the key that was asked")
 		}
-		if err := proof.Verify(sub.Root, keys[i], read.GetValue(), read.GetProof()); err != nil {
+		if reply.GetAttestation() != nil {
+			claimed.Facts, read.Proof = append(claimed.Facts, format.FactOf(keys[i], read.GetValue())), nil
+		} else if err := proof.Verify(sub.Root, keys[i], read.GetValue(), read.GetProof()); err != nil {
 			return nil, unverifiable("key %d at height %d: %w", i, reply.GetHeight(), err)
 		}
 		answers[i] = Answer{Height: certificate.Manifest.Height, Value: nilIfEmpty(read.GetValue()), Certificate: certificate, Proof: read.GetProof()}
+	}
+	if reply.GetAttestation() != nil {
+		if err := attested(claimed, reply.GetAttestation()); err != nil {
+			return nil, err
+		}
 	}
 	return answers, nil
 }

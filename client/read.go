@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/app/proof"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -136,7 +135,8 @@ type Answer struct {
 	// Value is nil if the key is absent.
 	Value []byte
 	// Certificate is set if and only if Value is verified. Proof is then the
-	// ICS-23 proof that leads to the application's root in it.
+	// ICS-23 proof that leads to the application's root in it. A member with a scope gets none:
+	// validators with over a third of the power have checked it, and their signatures are verified instead.
 	Certificate *Certificate
 	Proof       []byte
 	// Agreement is who stands behind a Value that is not verified. It is [OfEndpoints] only if the endpoints hold
@@ -186,7 +186,7 @@ func (c *Client) askQuery(q Query, part format.Part, o ReadOptions) call[*Answer
 		if err != nil {
 			return nil, err
 		}
-		answer, err := r.answer(q, part, response.Msg)
+		answer, err := r.answer(q, part, response.Msg, c.attestedBy(ctx, l))
 		if err != nil {
 			return nil, err
 		}
@@ -194,7 +194,7 @@ func (c *Client) askQuery(q Query, part format.Part, o ReadOptions) call[*Answer
 	}
 }
 
-func (r reading) answer(q Query, part format.Part, reply *apiv1.QueryResponse) (*Answer, error) {
+func (r reading) answer(q Query, part format.Part, reply *apiv1.QueryResponse, attested attestor) (*Answer, error) {
 	a := &Answer{Height: format.Height(reply.GetHeight()), Value: nilIfEmpty(reply.GetValue())}
 	if err := r.check(reply.GetHeight()); err != nil {
 		return nil, err
@@ -206,17 +206,11 @@ func (r reading) answer(q Query, part format.Part, reply *apiv1.QueryResponse) (
 	if len(reads) != 1 || !bytes.Equal(reads[0].GetKey(), q.Key) || !bytes.Equal(reads[0].GetValue(), a.Value) {
 		return nil, unverifiable("the proof is not for the key that was asked and the value that was given")
 	}
-	certificate, err := r.certificate(reply.GetHeight(), reply.GetCertificate().GetEncoding())
+	answers, err := r.answers(part, [][]byte{q.Key}, reply, attested)
 	if err != nil {
 		return nil, err
 	}
-	sub, _ := certificate.Manifest.SubBlock(part)
-	if err := proof.Verify(sub.Root, q.Key, a.Value, reads[0].GetProof()); err != nil {
-		return nil, unverifiable("%s at height %d: %w", q.Application, a.Height, err)
-	}
-	a.Certificate = certificate
-	a.Proof = reads[0].GetProof()
-	return a, nil
+	return &answers[0], nil
 }
 
 func nilIfEmpty(b []byte) []byte {

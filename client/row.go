@@ -51,19 +51,31 @@ func findRow[G comparable](ctx context.Context, c *Client, account format.Addres
 		if err != nil {
 			return rowAnswer{}, err
 		}
-		return c.provenRow(ctx, r, account, response.Msg)
+		return c.provenRow(ctx, l, r, account, response.Msg)
 	})
 	return a, OfAThird, err
 }
 
-func (c *Client) provenRow(ctx context.Context, r reading, account format.Address, reply *apiv1.GetAccountResponse) (a rowAnswer, _ error) {
+func (c *Client) provenRow(ctx context.Context, l *link, r reading, account format.Address, reply *apiv1.GetAccountResponse) (a rowAnswer, _ error) {
 	certificate, err := r.verify(reply.GetHeight(), reply.GetCertificate())
 	if err != nil {
 		return a, err
 	}
 	m, book := certificate.Manifest, c.verifier.book
-	proof, err := format.ParseRowProof(reply.GetProof())
-	if err == nil {
+	var charter format.Hash // the newest, if the reply tells
+	if said := reply.GetAttestation(); said != nil {
+		claimed := format.Attestation{OfRow: true, Root: m.Node.Root, Facts: []format.Fact{format.FactOf(account[:], said.GetRow())}}
+		if err := c.attestedBy(ctx, l)(claimed, said); err != nil {
+			return a, err
+		}
+		if len(said.GetRow()) > 0 {
+			a.row = new(format.Row)
+			*a.row, err = format.ParseRow(said.GetRow())
+		}
+	} else if proof, malformed := format.ParseRowProof(reply.GetProof()); malformed != nil {
+		err = malformed
+	} else {
+		charter = proof.Head.Charter
 		a.row, err = proof.Verify(account, m.Node.Root)
 	}
 	if err != nil {
@@ -72,7 +84,7 @@ func (c *Client) provenRow(ctx context.Context, r reading, account format.Addres
 	if a.height, a.time = m.Height, m.Time; a.row == nil {
 		return a, nil
 	}
-	if book.Find(proof.Head.Charter) == nil { // How quickly a quota refills depends on the charter.
+	if reply.GetAttestation() != nil || book.Find(charter) == nil { // How quickly a quota refills depends on the charter.
 		if _, err := c.Terms(ctx, ReadOptions{MinHeight: m.Height}); err != nil {
 			return a, err
 		}

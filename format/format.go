@@ -23,18 +23,19 @@ var ErrMalformed = codec.ErrMalformed
 // The first byte of each encoding that is hashed, so that none can pass for
 // another.
 const (
-	tagLeaf       = 0x00
-	tagInner      = 0x01
-	tagTx         = 'T'
-	tagBatch      = 'B'
-	tagTranscript = 'S'
-	tagManifest   = 'M'
-	tagLapse      = 'L'
-	tagPolicy     = 'K'
-	tagKey        = 'I'
-	tagSealed     = 'P'
-	tagRoot       = 'R'
-	tagOutputs    = 'O'
+	tagLeaf        = 0x00
+	tagInner       = 0x01
+	tagTx          = 'T'
+	tagBatch       = 'B'
+	tagTranscript  = 'S'
+	tagManifest    = 'M'
+	tagLapse       = 'L'
+	tagPolicy      = 'K'
+	tagKey         = 'I'
+	tagSealed      = 'P'
+	tagRoot        = 'R'
+	tagOutputs     = 'O'
+	tagAttestation = 'W'
 	// 'G' is the genesis, which package genesis encodes.
 )
 

@@ -107,3 +107,25 @@ func (r Roster) Validate() error {
 func errPower(slot int) error {
 	return fmt.Errorf("validator %d: powers must be positive, and at most %d together", slot, int64(MaxTotalPower))
 }
+
+// Attestors returns, by node key, those of some signatures from [format.Attestation.Sign] that hold and are of validators
+// with power. It checks at most one for each validator.
+func (r Roster) Attestors(a format.Attestation, signatures []byte) map[format.Address][]byte {
+	signed, tried, valid := a.Signed(), make([]bool, len(r)), map[format.Address][]byte{}
+	for ; len(signatures) >= format.AttestorBytes; signatures = signatures[format.AttestorBytes:] {
+		key, one := format.Address(signatures), signatures[:format.AttestorBytes]
+		slot := r.SlotOf(key)
+		if slot < 0 || tried[slot] || r[slot].Power == 0 {
+			continue
+		}
+		if tried[slot] = true; (format.Claim{Key: key, Message: signed, Signature: one[len(key):]}).Verify() {
+			valid[key] = one
+		}
+	}
+	return valid
+}
+
+// PowerOf returns that of the validators whose node keys have signed.
+func (r Roster) PowerOf(signed map[format.Address][]byte) int64 {
+	return r.Sum(func(slot int) bool { return signed[r[slot].NodeKey] != nil })
+}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	ics23 "github.com/cosmos/ics23/go"
 	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/megablock/client"
@@ -267,6 +268,49 @@ func TestARivalLearnsNothingFromAnyMethod(t *testing.T) {
 	}
 	if status, heard := c.get("bank", "/page/transactions/"+c.trades[1].ID.String()); !c.reveals(heard) {
 		t.Errorf("the page does not show the bank its own trade: %d %s", status, heard)
+	}
+}
+
+// The hashes of a proof are of others' records, and would confirm a guess at one.
+func TestARivalGetsNoHashOfAnothersRecord(t *testing.T) {
+	type service = apiv1connect.NodeServiceClient
+	c, own := startConsortium(t), format.AddressOf(rival)
+	query := func(application string, r *apiv1.QueryRequest) probe {
+		r.Application, r.Proof, r.Height = application, new(apiv1.Proof), uint64(c.trades[1].Height)
+		return unary(service.Query, r)
+	}
+	hashesIn := func(heard []byte) (hashes [][]byte) {
+		var reply apiv1.QueryResponse
+		_ = proto.Unmarshal(heard, &reply) // A row's is none.
+		for _, read := range reply.GetReads() {
+			var p ics23.CommitmentProof
+			Check(t, p.Unmarshal(read.GetProof()))
+			for _, leaf := range []*ics23.ExistenceProof{p.GetExist(), p.GetNonexist().GetLeft(), p.GetNonexist().GetRight()} {
+				for _, step := range leaf.GetPath() {
+					both := slices.Concat(step.GetPrefix(), step.GetSuffix())
+					hashes = append(hashes, both[len(both)-32:])
+				}
+			}
+		}
+		var account apiv1.GetAccountResponse
+		if _ = proto.Unmarshal(heard, &account); len(account.GetProof()) > 0 {
+			for _, mark := range must.Get(format.ParseRowProof(account.GetProof())).Marks {
+				hashes = append(hashes, mark[8:])
+			}
+		}
+		return hashes
+	}
+	for name, probe := range map[string]probe{
+		"its record":     query("ledger", &apiv1.QueryRequest{Question: &apiv1.QueryRequest_Key{Key: AccountKey(own)}}),
+		"an absent one":  query("ledger", &apiv1.QueryRequest{Keys: [][]byte{format.EncodeCall("holding", own.Value(), format.Text("X"))}}),
+		"a shared table": query("exchange", &apiv1.QueryRequest{Question: &apiv1.QueryRequest_KeyText{KeyText: "pool 0"}}),
+		"a named query":  query("ledger", &apiv1.QueryRequest{Question: &apiv1.QueryRequest_CallText{CallText: "balance @" + own.String() + " USD"}}),
+		"its row":        unary(service.GetAccount, &apiv1.GetAccountRequest{Account: own.String(), Prove: true}),
+	} {
+		hashes, heard := hashesIn(probe(Patient(t), c.service("auditor"))), probe(Patient(t), c.service("rival"))
+		if len(hashes) == 0 || bytes.Contains(heard, []byte("permission_denied")) || slices.ContainsFunc(hashes, func(h []byte) bool { return bytes.Contains(heard, h) }) {
+			t.Errorf("%s: an auditor gets %d hashes, and the rival %.200q", name, len(hashes), heard)
+		}
 	}
 }
 

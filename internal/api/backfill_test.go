@@ -9,7 +9,10 @@ import (
 	"connectrpc.com/connect"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/api"
 	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/api/scope"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history/heights"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
@@ -136,6 +139,37 @@ func TestAHeightInAGapIsRefusedWithTheNextThatIsKept(t *testing.T) {
 			if got := refusalIn(t, err); got.GetOldestHeight() != uint64(want) {
 				t.Errorf("of the %s below height %d it says %v", read, want, got)
 			}
+		}
+	}
+}
+
+// A node that lacks old heights cannot say that a reference is unused. It must not tell by that which are used.
+func TestABackfillTellsARivalNothingOfAReference(t *testing.T) {
+	t.Parallel()
+	chain, _, _ := afterASnapshot(t)
+	skipped := chain.Height()
+	chain.Adopt(0)
+	for range genesis.FirstNotice {
+		chain.Commit(apitest.Plan{})
+	}
+	draft := format.Draft{Genesis: chain.Genesis.Hash(), Expiry: chain.Height() + 2, Legs: []format.Leg{sink}, Sections: format.Sections{Reference: 1}}
+	chain.Offer(must.Get(draft.Sign(apitest.Key)))
+	chain.Commit(apitest.Plan{})
+	chain.Indexed = true
+	node := chain.ServeMembers(0, nil, map[string]api.Member{
+		"rival": {Tokens: hashesOf([]byte("rival")), Scope: scope.New(nil, nil, nil)}, "auditor": {Tokens: hashesOf([]byte("auditor"))},
+	})
+	node.Set(apitest.Health{Sought: heights.Above(0, skipped)})
+	for member, tells := range map[string]bool{"auditor": true, "rival": false} {
+		var codes [2]connect.Code
+		for i := range codes {
+			request := connect.NewRequest(&apiv1.GetHistoryRequest{Account: format.AddressOf(apitest.Key).String(), Reference: uint64(i + 1), NewestFirst: true})
+			request.Header().Set("Authorization", "Bearer "+member)
+			_, err := node.Service.GetHistory(t.Context(), request)
+			codes[i] = connect.CodeOf(err)
+		}
+		if (codes[0] != codes[1]) != tells {
+			t.Errorf("the %s gets %v for a reference that is used, and %v for one that is not", member, codes[0], codes[1])
 		}
 	}
 }

@@ -4,18 +4,22 @@ package api
 // method or a path that has no rule here is refused to every member that has one.
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/format/schema"
+	"tidewater.example/megablock/internal/api/attest"
 	"tidewater.example/megablock/internal/api/scope"
-	"tidewater.example/megablock/internal/app/proof"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/lane"
@@ -25,11 +29,6 @@ import (
 
 func outOfScope(message string, args ...any) refusal {
 	return refuse(apiv1.ErrorCode_ERROR_CODE_OUT_OF_SCOPE, message, args...)
-}
-
-func isOutOfScope(err error) bool {
-	r, _ := errors.AsType[refusal](err)
-	return r.code == apiv1.ErrorCode_ERROR_CODE_OUT_OF_SCOPE
 }
 
 var (
@@ -81,7 +80,7 @@ var rules = map[string]rule{
 	apiv1connect.NodeServiceQueryProcedure:       {request: onRequest(confinement.checkQuery), reply: onReply(confinement.checkAnswer)},
 	apiv1connect.NodeServiceGetHistoryProcedure:  {request: onRequest(confinement.checkHistory), reply: onReply(confinement.checkPayment)},
 	apiv1connect.NodeServiceWatchProcedure:       {request: onRequest(confinement.checkWatch)},
-	apiv1connect.NodeServiceGetAccountProcedure:  {request: onRequest(confinement.checkAccount)},
+	apiv1connect.NodeServiceGetAccountProcedure:  {request: onRequest(confinement.checkAccount), reply: onReply(confinement.attestRow)},
 
 	// A megablock has everybody's transactions, and a follower gets every megablock.
 	apiv1connect.NodeServiceGetMegablockProcedure:     {closed: true},
@@ -142,7 +141,7 @@ func (s *Server) confine(next http.Handler) http.Handler {
 	})
 }
 
-// lateRefusal is how long a call takes that is refused for its reply. Otherwise the time would tell an absent record from another's.
+// lateRefusal is how long a call takes that fails, if its reply has a rule. Otherwise the time would tell an absent record from another's.
 const lateRefusal = 25 * time.Millisecond
 
 // confiner is the interceptor that applies the rules to a method's messages.
@@ -163,11 +162,12 @@ func (s confiner) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		began := time.Now()
 		reply, err := next(ctx, request)
 		if err == nil && rule.reply != nil {
-			if err = rule.reply(c, request.Any(), reply.Any()); isOutOfScope(err) {
-				time.Sleep(lateRefusal - time.Since(began))
-			}
+			err = rule.reply(c, request.Any(), reply.Any())
 		}
 		if err != nil {
+			if rule.reply != nil {
+				time.Sleep(lateRefusal - time.Since(began))
+			}
 			return nil, err
 		}
 		return reply, nil
@@ -251,12 +251,25 @@ func (c confinement) checkPayment(r *apiv1.GetHistoryRequest, reply *apiv1.GetHi
 	}
 	for _, entry := range reply.GetEntries() {
 		if err := c.checkFate(idOf(entry.GetId()), errOthersFate); errors.Is(err, errOthersFate) {
-			return refusal
+			return cmp.Or(c.failureIfUnused(r), refusal)
 		} else if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// failureIfUnused returns the error, if any, that the request would have got had nobody used its reference or key.
+// A node that is fetching old heights cannot say that one is unused, and so must not say that it is another's.
+func (c confinement) failureIfUnused(r *apiv1.GetHistoryRequest) error {
+	unused := proto.CloneOf(r)
+	if r.GetReference() != 0 {
+		unused.Reference = rand.Uint64()>>1 | 1<<62
+	} else {
+		unused.IdempotencyKey = binary.AppendUvarint(nil, rand.Uint64())
+	}
+	_, err := c.GetHistory(c.ctx, connect.NewRequest(unused))
+	return err
 }
 
 // idOf reads an ID that a handler has written or checked.
@@ -320,6 +333,9 @@ func (c confinement) checkQuery(r *apiv1.QueryRequest) error {
 	case len(question.Call) > 0 && !c.MayAsk(r.GetApplication(), described, question.Call):
 		return errOthersQuery
 	}
+	if r.GetProof() != nil {
+		r.Keys = r.Keys[:min(len(r.Keys), attest.MaxFacts)]
+	}
 	return nil
 }
 
@@ -343,14 +359,7 @@ func (c confinement) checkAnswer(r *apiv1.QueryRequest, reply *apiv1.QueryRespon
 	case len(question.Key) > 0 && isAnothers(&apiv1.Read{Key: question.Key, Value: reply.GetValue()}), slices.ContainsFunc(reply.GetReads(), isAnothers):
 		return errOthersKey
 	}
-	for _, read := range reply.GetReads() {
-		if len(read.GetValue()) == 0 && len(read.GetProof()) > 0 {
-			if read.Proof, err = proof.Blind(read.GetProof()); err != nil {
-				return c.applicationError(err)
-			}
-		}
-	}
-	return nil
+	return c.attestReads(r, reply, len(question.Call) == 0)
 }
 
 // withholdFates takes away the receipts of others' transactions. It never calls one unknown, which would let its sender sign anew.

@@ -23,7 +23,7 @@ const (
 
 // A Topic is one kind of message or call. The package that uses a topic
 // declares it, with an ID from its own range: engine 0x10, lane 0x20,
-// execute 0x30, catchup 0x40, standing 0x50, links 0x60, accounts 0x6f, relay 0x70.
+// execute 0x30, catchup 0x40, standing and attest 0x50, links 0x60, accounts 0x6f, relay 0x70.
 type Topic struct {
 	ID    uint8
 	Class Class

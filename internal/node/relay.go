@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/api/attest"
 	"tidewater.example/megablock/internal/api/standing"
 	"tidewater.example/megablock/internal/base/usertext"
 	"tidewater.example/megablock/internal/base/wait"
@@ -84,6 +85,7 @@ func (n *node) openRelay() error {
 		return nil
 	}
 	n.relay.PassOn(lane.TopicSubmit, passOnTimeout)
+	n.relay.PassOn(attest.TopicGather, attest.Timeout)
 	n.add("pass", n.followPass)
 	n.add("claims", func(ctx context.Context) error { // A validator that lists it prunes nothing until it has heard that.
 		topic, request := catchup.NoClaim()
@@ -91,6 +93,14 @@ func (n *node) openRelay() error {
 		return nil
 	})
 	return n.mesh.SetCredential(n.pass.Bytes)
+}
+
+// openNotary has a validator attest its peers' reads, and any node get its own attested.
+func (n *node) openNotary() *attest.Notary {
+	if !n.isValidator() {
+		return attest.New(n.book, n.network, nil)
+	}
+	return attest.New(n.book, n.network, n.keyInForce)
 }
 
 // watchRelay tells the relay where to find the node's heights. It has a follower with a pass go by stamps for

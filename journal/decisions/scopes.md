@@ -26,13 +26,29 @@ We wanted a mark for shared tables in the schema. The charter holds each schema'
 - **Refusing a record only if it exists** tells which deals a rival has. Absent keys get the same refusal.
 - **A refusal's time can tell what its words do not.** A tester asked for a rival's reference with `wait`, and was refused at once only if that had been used. Such a call no longer waits, and every refusal that depends on a reply comes 25 ms after its request.
 - **A receipt that is withheld must not be called unknown,** or a client could take the transaction for lapsed and pay again. It has a state of its own. An error for the whole call would have failed the other IDs of a batch.
+- **A node that is fetching old heights cannot say that a reference is unused,** and said so, while it refused a used one as another's. Before it refuses, it now asks itself the same of a reference that nobody has used, and gives that error if there is one.
 
-## Blinded proofs
+## Proofs that confirm a guess
 
-An ICS-23 proof of absence shows two neighbours whole. A leaf is `H(0 H(key) H(value))`, so the API replaces each by its hash, and the result is again ICS-23 under a spec without prehashing. No application changes.
-The verifier must insist on 32 bytes each. Otherwise the same leaf can be cut into a key of 31 bytes and a value of 33, which sorts below the true key and proves it absent. A test has that forgery.
+**The problem.** A leaf is `H(0 H(key) H(value))`, and a proof holds the hashes beside its path. A member can grind absent keys until one lies beside a rival's record, and then test guesses at that record offline. It also sees in which heights the record changes.
+The proof of a row has the hashes of up to seven other rows.
 
-One leaf would do in a Patricia trie, but the protocol promises only ICS-23, so applications in other languages need not have that shape.
+**What failed.** We first replaced the two neighbours in a proof of absence by their hashes. That hides them from a reader, and not from a guesser.
 
-**What remains.** No hash proof over unsalted leaves hides a record from someone who can guess it, and a member can grind absent keys until one lies beside a rival's. Mending that takes a salt in each record, which changes every root,
-or taking absence on the word of a third of the power, which gives up the proof.
+| Option | Why not |
+|---|---|
+| A salt from a secret of the network | Every node that replays needs it, and no member may, so it can be neither in the genesis nor in the charter. It changes every root. |
+| A salt in each record, chained from the IDs of the transactions that wrote it | It needs no secret. But it adds 8 to 16 bytes to each record and work to each write, and covers only applications on the kit, and only new networks. A member still sees whether a rival's key exists, and when its record changes. |
+| The client asks a third of the power, as for a named query | It takes 34 calls from the client among 100 validators, and a credential at each. A customer of a bank's follower, and the web page, would be left with one node's word. |
+| A zero-knowledge proof of the path | Some 50 runs of SHA-256 in a circuit, for each read. |
+| **The member's node shows the proof to a third of the power, and passes on their signatures** | Chosen. The member gets no hash but the root. It covers rows, applications in any language and old networks, changes no root, and costs a write nothing. |
+
+None of the others was built, so their costs are estimates.
+
+A validator signs "under this root, this key has this value" once it has checked the proof. That needs neither the state nor the height, so it answers at once even while it catches up, and for heights that only an archive keeps.
+The proofs that it is sent are the blinded ones, which are small whatever the records' sizes. It must insist on 32 bytes for each hash. Otherwise the same leaf can be cut into a key of 31 bytes and a value of 33, which sorts below the true key and proves it absent.
+
+The node asks those who last answered soonest, and as much power again whenever they are late. In fake time, with 100 validators in four regions 80 ms apart, a read takes one round trip and 33 calls once the node knows its peers, even with 33 of them silent or lying. The first reads take at most five.
+A follower reaches few nodes, so it has a validator gather for it. Peers together may take a sixteenth of a validator's cores, in fair shares.
+
+**What it costs.** The node keys of a third can forge such a read, where a proof takes a quorum's consensus keys. They could already forge a lapse. The root itself still confirms a guess at an application's whole state.

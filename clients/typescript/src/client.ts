@@ -3,7 +3,7 @@ import { Lapsed, OtherPayment, proven, Refused, Unanswered, Unpaid, Unsettled, w
 import { concat, empty, equal, hash, hex, unhex, utf8 } from "./format/bytes.js";
 import type { Charter, Genesis } from "./format/genesis.js";
 import { chargeOf, openingsOf, priceOf, rowsNeeded } from "./format/price.js";
-import { decodeOutputs, nodePart, type Outcome, type Output } from "./format/results.js";
+import { decodeOutputs, encodeAttestation, nodePart, type Outcome, type Output } from "./format/results.js";
 import { type Account, decodeRow, hasUsed } from "./format/row.js";
 import { assemble, type Body, decodeTransaction, doTheSame, encodeBody, expiryOf, type Leg, leg, maxKeyBytes, maxLegs, memoBytes, type SignedTransaction } from "./format/transaction.js";
 import type { Address } from "./format/values.js";
@@ -189,8 +189,10 @@ export class Client {
     return this.#at({ ...options, height: 0, minHeight }, async (node, { minHeight }, signal) => {
       const reply = await node.api.getAccount({ account: account.hex, minHeight, prove: true }, { signal });
       const certificate = await this.#chain.certificate(node, Number(reply.height), reply.certificate);
-      const row = verifyRow(reply.proof, account, certificate.node.state);
-      return { row: row && decodeRow(row), certificate, height: certificate.height };
+      const { attestation } = reply;
+      if (attestation) await this.#chain.attested(node, encodeAttestation(this.genesis.hash, true, certificate.node.state, [[account.bytes, attestation.row]]), attestation);
+      const row = attestation ? attestation.row : verifyRow(reply.proof, account, certificate.node.state);
+      return { row: row?.length ? decodeRow(row) : undefined, certificate, height: certificate.height };
     });
   }
 
@@ -410,7 +412,8 @@ export class Client {
       if (!root?.some(Boolean)) throw new NotYet(`no quorum has computed the state of ${application} yet`);
       proven(reads.length >= 1 && reads.length <= keys.length, "the answer has no proof, or too many");
       const values = keys.length > 1 ? reads.map((read) => read.value) : [reply.value];
-      values.forEach((value, i) => verifyRead(root, keys[i], value, reads[i].proof));
+      if (reply.attestation) await this.#chain.attested(node, encodeAttestation(this.genesis.hash, false, root, values.map((value, i) => [keys[i], value])), reply.attestation);
+      else values.forEach((value, i) => verifyRead(root, keys[i], value, reads[i].proof));
       return { height: certificate.height, values, certificate };
     });
   }

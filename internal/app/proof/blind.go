@@ -2,30 +2,29 @@ package proof
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 
 	ics23 "github.com/cosmos/ics23/go"
 )
 
-// BlindSpec describes the same trie as [Spec], as a map from the hashes of its keys to the hashes of its values.
-// A verifier must also check that each key and value has 32 bytes, since a leaf does not say where its key ends.
-func BlindSpec() *ics23.ProofSpec {
+// blindSpec describes the same trie as [Spec], as a map from the hashes of its keys to the hashes of its values.
+func blindSpec() *ics23.ProofSpec {
 	spec := Spec()
 	spec.LeafSpec.PrehashKey, spec.LeafSpec.PrehashValue, spec.PrehashKeyBeforeComparison = ics23.HashOp_NO_HASH, ics23.HashOp_NO_HASH, false
 	return spec
 }
 
-// Blind returns a proof of absence with only the hashes of its neighbours' keys and values, which are others' records.
+// Blind returns a proof with only the hashes of its keys and values. It is then small, whatever the records' sizes.
 func Blind(proof []byte) ([]byte, error) {
 	var decoded ics23.CommitmentProof
-	if err := decoded.Unmarshal(proof); err != nil || decoded.GetNonexist() == nil {
-		return nil, fmt.Errorf("%w: it is no proof of absence", ErrInvalid)
+	if err := decoded.Unmarshal(proof); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	absent := decoded.GetNonexist()
-	absent.Key = sum(absent.Key)
-	for _, neighbour := range neighbours(absent) {
-		neighbour.Key, neighbour.Value, neighbour.Leaf = sum(neighbour.Key), sum(neighbour.Value), BlindSpec().LeafSpec
+	if absent := decoded.GetNonexist(); absent != nil {
+		absent.Key = nil // No verifier reads it.
+	}
+	for _, leaf := range leaves(&decoded) {
+		leaf.Key, leaf.Value, leaf.Leaf = sum(leaf.Key), sum(leaf.Value), blindSpec().LeafSpec
 	}
 	return decoded.Marshal()
 }
@@ -35,25 +34,22 @@ func sum(b []byte) []byte {
 	return hash[:]
 }
 
-func neighbours(absent *ics23.NonExistenceProof) (found []*ics23.ExistenceProof) {
-	for _, neighbour := range []*ics23.ExistenceProof{absent.Left, absent.Right} {
-		if neighbour != nil {
-			found = append(found, neighbour)
+func leaves(p *ics23.CommitmentProof) (found []*ics23.ExistenceProof) {
+	for _, leaf := range []*ics23.ExistenceProof{p.GetExist(), p.GetNonexist().GetLeft(), p.GetNonexist().GetRight()} {
+		if leaf != nil {
+			found = append(found, leaf)
 		}
 	}
 	return found
 }
 
-// verifyAbsence takes a proof in either form.
-func verifyAbsence(root, key []byte, absent *ics23.NonExistenceProof) error {
-	sides := neighbours(absent)
-	if len(sides) == 0 || sides[0].Leaf == nil || sides[0].Leaf.PrehashKey != ics23.HashOp_NO_HASH {
-		return absent.Verify(Spec(), root, key)
+// VerifyBlind is [Verify] for a proof from [Blind], and the hashes of a key and its value. The latter is zero if the key is absent.
+func VerifyBlind(root, key, value [32]byte, proof []byte) error {
+	present := value[:]
+	if value == [32]byte{} {
+		present = nil
 	}
-	for _, neighbour := range sides {
-		if len(neighbour.Key) != sha256.Size || len(neighbour.Value) != sha256.Size {
-			return errors.New("a blinded neighbour is not two hashes")
-		}
-	}
-	return absent.Verify(BlindSpec(), root, sum(key))
+	return verify(blindSpec(), root, key[:], present, proof, func(leaf *ics23.ExistenceProof) bool {
+		return len(leaf.Key) == sha256.Size && len(leaf.Value) == sha256.Size // A leaf does not say where its key ends.
+	})
 }

@@ -76,8 +76,12 @@ func Spec() *ics23.ProofSpec {
 
 // Verify checks that key holds value in the state with the given root, or, if
 // value is empty, that key is absent from it. The proof is an encoded
-// ics23.CommitmentProof, perhaps from [Blind], and may be hostile.
-func Verify(root [32]byte, key, value, proof []byte) (err error) {
+// ics23.CommitmentProof, and may be hostile.
+func Verify(root [32]byte, key, value, proof []byte) error {
+	return verify(Spec(), root, key, value, proof, func(*ics23.ExistenceProof) bool { return true })
+}
+
+func verify(spec *ics23.ProofSpec, root [32]byte, key, value, proof []byte, isSound func(*ics23.ExistenceProof) bool) (err error) {
 	if len(proof) > MaxBytes {
 		return fmt.Errorf("%w: %d bytes", ErrInvalid, len(proof))
 	}
@@ -92,11 +96,16 @@ func Verify(root [32]byte, key, value, proof []byte) (err error) {
 	if err := decoded.Unmarshal(proof); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
+	for _, leaf := range leaves(&decoded) {
+		if !isSound(leaf) {
+			return fmt.Errorf("%w: a leaf has another shape", ErrInvalid)
+		}
+	}
 	switch present, absent := decoded.GetExist(), decoded.GetNonexist(); {
 	case len(value) > 0 && present != nil:
-		err = present.Verify(Spec(), root[:], key, value)
+		err = present.Verify(spec, root[:], key, value)
 	case len(value) == 0 && absent != nil:
-		err = verifyAbsence(root[:], key, absent)
+		err = absent.Verify(spec, root[:], key)
 	default:
 		err = errors.New("wrong kind of proof")
 	}

@@ -114,3 +114,9 @@ export function encodeLapse(genesis: Uint8Array, ids: string[]): Uint8Array {
   const w = new Writer().raw(tag("L")).raw(genesis);
   return w.list(ids, (id) => w.bytes(unhex(id, 32))).done();
 }
+
+/** What validators sign to say that keys have values under a root. An empty value is an absent key. */
+export function encodeAttestation(genesis: Uint8Array, ofRow: boolean, root: Uint8Array, facts: [key: Uint8Array, value: Uint8Array][]): Uint8Array {
+  const w = new Writer().raw(tag("W")).raw(genesis).raw(Uint8Array.of(Number(ofRow))).raw(root);
+  return w.list(facts, ([key, value]) => w.raw(hash(key)).raw(value.length > 0 ? hash(value) : zeros)).done();
+}

@@ -13,7 +13,7 @@ import { type Receipt, type Verifier, verifyReceipt } from "../verify/verifier.j
 import { explain, type Node } from "./node.js";
 import { Past } from "./past.js";
 import { Rivals } from "./rivals.js";
-import { avoidMs, type Router } from "./router.js";
+import { avoidMs, NotYet, type Router } from "./router.js";
 
 export const callMs = 10_000;
 /** How long a sync waits for more answers, if a faulty third could keep it from having enough. */
@@ -211,6 +211,14 @@ export class Chain {
     const call = `${height} ${node.endpoint.url}`;
     if (!this.#confirming.has(call)) this.#confirming.set(call, this.#confirm(node, height).finally(() => this.#confirming.delete(call)));
     return this.#confirming.get(call);
+  }
+
+  /** Verifies the signatures that a member with a scope gets in place of a proof. */
+  async attested(node: Node, message: Uint8Array, { signatures, height }: { signatures: Uint8Array; height: bigint }): Promise<void> {
+    if (this.verifier.isAttested(message, signatures)) return;
+    await this.confirm(node, Number(height)); // The validators may have changed.
+    if (height < this.verifier.charterAt(this.verifier.height).start) throw new NotYet("the node has yet to learn of the newest validators");
+    proven(this.verifier.isAttested(message, signatures), "too few validators have attested the answer");
   }
 
   async #confirm(node: Node, height: number): Promise<void> {

@@ -1,4 +1,4 @@
-// ICS-23 proofs, plain or blinded, as docs/reference/encoding.md defines them.
+// ICS-23 proofs, as docs/reference/encoding.md defines them.
 import { proven } from "../errors.js";
 import { compare, equal, hash, tag } from "../format/bytes.js";
 import { Fields } from "./wire.js";
@@ -9,7 +9,7 @@ const maxDepth = 256;
 const maxBytes = 1 << 20;
 
 interface Existence {
-  /** The hashes of the key and of the value, which are all that a blinded proof has. */
+  /** The hashes of the key and of the value. */
   key: Uint8Array;
   value: Uint8Array;
   /** From the root down, whether the path goes left. */
@@ -19,12 +19,10 @@ interface Existence {
 function existence(message: Uint8Array, root: Uint8Array): Existence {
   const proof = new Fields(message);
   const [key, value, leaf, steps] = [proof.bytes(1), proof.bytes(2), new Fields(proof.bytes(3)), proof.repeated(4)];
-  const blinded = leaf.uint(2) === 0n;
-  proven(leaf.uint(1) === sha256 && [2, 3].every((op) => leaf.uint(op) === (blinded ? 0n : sha256)) && leaf.uint(4) === 0n && equal(leaf.bytes(5), tag(0)),
+  proven([1, 2, 3].every((op) => leaf.uint(op) === sha256) && leaf.uint(4) === 0n && equal(leaf.bytes(5), tag(0)),
     "a proof has another kind of leaf");
-  proven(!blinded || (key.length === 32 && value.length === 32), "a blinded leaf is not two hashes");
   proven(key.length > 0 && value.length > 0 && steps.length <= maxDepth, "a proof is empty or too deep");
-  const hashes = blinded ? { key, value } : { key: hash(key), value: hash(value) };
+  const hashes = { key: hash(key), value: hash(value) };
   let node = hash(tag(0), hashes.key, hashes.value);
   const turns = steps.map((encoded) => {
     const step = new Fields(encoded);

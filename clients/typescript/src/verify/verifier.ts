@@ -230,6 +230,16 @@ export class Verifier {
     this.chartersKnown = Math.max(this.chartersKnown, height);
   }
 
+  /** Whether validators with over a third of the power are among these signatures, each of which follows its node key. */
+  isAttested(message: Uint8Array, signatures: Uint8Array): boolean {
+    const byKey = new Map<string, Uint8Array>();
+    for (let at = 0; at + 96 <= signatures.length; at += 96) byKey.set(hex(signatures.subarray(at, at + 32)), signatures.subarray(at + 32, at + 96));
+    return this.includesHonest(this.charterAt(this.height).validators.filter(({ power, nodeKey }) => {
+      const signature = byKey.get(hex(nodeKey));
+      return power > 0n && signature && verify(signature, message, nodeKey);
+    }));
+  }
+
   /** The validator that signed that these transactions lapsed, if any did. Its likely name spares trying every key. */
   lapseSigner(ids: string[], signature: Uint8Array, likely?: string): Validator | undefined {
     const message = encodeLapse(this.genesis.hash, ids);

@@ -1725,7 +1725,9 @@ type QueryResponse struct {
 	Reads       []*Read      `protobuf:"bytes,4,rep,name=reads,proto3" json:"reads,omitempty"`
 	Certificate *Certificate `protobuf:"bytes,5,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// With value_text: its fields, if the application's schema describes them.
-	Fields        []*Field `protobuf:"bytes,6,rep,name=fields,proto3" json:"fields,omitempty"`
+	Fields []*Field `protobuf:"bytes,6,rep,name=fields,proto3" json:"fields,omitempty"`
+	// In place of the proofs of keys, for a member without the whole application in its scope.
+	Attestation   *Attestation `protobuf:"bytes,7,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1802,9 +1804,16 @@ func (x *QueryResponse) GetFields() []*Field {
 	return nil
 }
 
+func (x *QueryResponse) GetAttestation() *Attestation {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
 // A Read is a key's value, with an ICS-23 commitment proof of its presence, or
 // of its absence if the value is empty. A member without the whole application in
-// its scope gets the latter blinded, as docs/reference/encoding.md defines it.
+// its scope gets no proof.
 type Read struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -3206,7 +3215,7 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x05proof\x18\b \x01(\v2\x17.megablock.api.v1.ProofR\x05proof\x12\x12\n" +
 	"\x04keys\x18\t \x03(\fR\x04keysB\n" +
 	"\n" +
-	"\bquestion\"\xfc\x01\n" +
+	"\bquestion\"\xbd\x02\n" +
 	"\rQueryResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
@@ -3214,7 +3223,8 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"value_text\x18\x03 \x01(\tR\tvalueText\x12,\n" +
 	"\x05reads\x18\x04 \x03(\v2\x16.megablock.api.v1.ReadR\x05reads\x12?\n" +
 	"\vcertificate\x18\x05 \x01(\v2\x1d.megablock.api.v1.CertificateR\vcertificate\x12/\n" +
-	"\x06fields\x18\x06 \x03(\v2\x17.megablock.api.v1.FieldR\x06fields\"D\n" +
+	"\x06fields\x18\x06 \x03(\v2\x17.megablock.api.v1.FieldR\x06fields\x12?\n" +
+	"\vattestation\x18\a \x01(\v2\x1d.megablock.api.v1.AttestationR\vattestation\"D\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
@@ -3400,18 +3410,19 @@ var file_megablock_api_v1_api_proto_goTypes = []any{
 	(*GetPassResponse)(nil),          // 42: megablock.api.v1.GetPassResponse
 	(*Error)(nil),                    // 43: megablock.api.v1.Error
 	(*Field)(nil),                    // 44: megablock.api.v1.Field
-	(*GetSchemaRequest)(nil),         // 45: megablock.api.v1.GetSchemaRequest
-	(*GetLinksRequest)(nil),          // 46: megablock.api.v1.GetLinksRequest
-	(*GetHeightProofRequest)(nil),    // 47: megablock.api.v1.GetHeightProofRequest
-	(*GetAccountRequest)(nil),        // 48: megablock.api.v1.GetAccountRequest
-	(*GetVotesRequest)(nil),          // 49: megablock.api.v1.GetVotesRequest
-	(*GetStatusRequest)(nil),         // 50: megablock.api.v1.GetStatusRequest
-	(*GetSchemaResponse)(nil),        // 51: megablock.api.v1.GetSchemaResponse
-	(*GetLinksResponse)(nil),         // 52: megablock.api.v1.GetLinksResponse
-	(*GetHeightProofResponse)(nil),   // 53: megablock.api.v1.GetHeightProofResponse
-	(*GetAccountResponse)(nil),       // 54: megablock.api.v1.GetAccountResponse
-	(*GetVotesResponse)(nil),         // 55: megablock.api.v1.GetVotesResponse
-	(*GetStatusResponse)(nil),        // 56: megablock.api.v1.GetStatusResponse
+	(*Attestation)(nil),              // 45: megablock.api.v1.Attestation
+	(*GetSchemaRequest)(nil),         // 46: megablock.api.v1.GetSchemaRequest
+	(*GetLinksRequest)(nil),          // 47: megablock.api.v1.GetLinksRequest
+	(*GetHeightProofRequest)(nil),    // 48: megablock.api.v1.GetHeightProofRequest
+	(*GetAccountRequest)(nil),        // 49: megablock.api.v1.GetAccountRequest
+	(*GetVotesRequest)(nil),          // 50: megablock.api.v1.GetVotesRequest
+	(*GetStatusRequest)(nil),         // 51: megablock.api.v1.GetStatusRequest
+	(*GetSchemaResponse)(nil),        // 52: megablock.api.v1.GetSchemaResponse
+	(*GetLinksResponse)(nil),         // 53: megablock.api.v1.GetLinksResponse
+	(*GetHeightProofResponse)(nil),   // 54: megablock.api.v1.GetHeightProofResponse
+	(*GetAccountResponse)(nil),       // 55: megablock.api.v1.GetAccountResponse
+	(*GetVotesResponse)(nil),         // 56: megablock.api.v1.GetVotesResponse
+	(*GetStatusResponse)(nil),        // 57: megablock.api.v1.GetStatusResponse
 }
 var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	0,  // 0: megablock.api.v1.Outcome.status:type_name -> megablock.api.v1.Outcome.Status
@@ -3436,59 +3447,60 @@ var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	25, // 19: megablock.api.v1.QueryResponse.reads:type_name -> megablock.api.v1.Read
 	6,  // 20: megablock.api.v1.QueryResponse.certificate:type_name -> megablock.api.v1.Certificate
 	44, // 21: megablock.api.v1.QueryResponse.fields:type_name -> megablock.api.v1.Field
-	7,  // 22: megablock.api.v1.GetRootsRequest.proof:type_name -> megablock.api.v1.Proof
-	28, // 23: megablock.api.v1.GetRootsResponse.parts:type_name -> megablock.api.v1.PartRoots
-	6,  // 24: megablock.api.v1.GetRootsResponse.certificate:type_name -> megablock.api.v1.Certificate
-	33, // 25: megablock.api.v1.GetMegablockResponse.megablock:type_name -> megablock.api.v1.Megablock
-	33, // 26: megablock.api.v1.StreamMegablocksResponse.megablock:type_name -> megablock.api.v1.Megablock
-	34, // 27: megablock.api.v1.Megablock.parts:type_name -> megablock.api.v1.SubBlock
-	35, // 28: megablock.api.v1.SubBlock.segments:type_name -> megablock.api.v1.Segment
-	7,  // 29: megablock.api.v1.GetHistoryRequest.proof:type_name -> megablock.api.v1.Proof
-	38, // 30: megablock.api.v1.GetHistoryResponse.entries:type_name -> megablock.api.v1.HistoryEntry
-	6,  // 31: megablock.api.v1.GetHistoryResponse.certificates:type_name -> megablock.api.v1.Certificate
-	5,  // 32: megablock.api.v1.HistoryEntry.receipt:type_name -> megablock.api.v1.Receipt
-	38, // 33: megablock.api.v1.WatchResponse.entries:type_name -> megablock.api.v1.HistoryEntry
-	8,  // 34: megablock.api.v1.NodeService.Submit:input_type -> megablock.api.v1.SubmitRequest
-	10, // 35: megablock.api.v1.NodeService.SubmitStream:input_type -> megablock.api.v1.SubmitStreamRequest
-	14, // 36: megablock.api.v1.NodeService.GetReceipts:input_type -> megablock.api.v1.GetReceiptsRequest
-	16, // 37: megablock.api.v1.NodeService.GetTimeline:input_type -> megablock.api.v1.GetTimelineRequest
-	19, // 38: megablock.api.v1.NodeService.DryRun:input_type -> megablock.api.v1.DryRunRequest
-	23, // 39: megablock.api.v1.NodeService.Query:input_type -> megablock.api.v1.QueryRequest
-	45, // 40: megablock.api.v1.NodeService.GetSchema:input_type -> megablock.api.v1.GetSchemaRequest
-	26, // 41: megablock.api.v1.NodeService.GetRoots:input_type -> megablock.api.v1.GetRootsRequest
-	29, // 42: megablock.api.v1.NodeService.GetMegablock:input_type -> megablock.api.v1.GetMegablockRequest
-	31, // 43: megablock.api.v1.NodeService.StreamMegablocks:input_type -> megablock.api.v1.StreamMegablocksRequest
-	36, // 44: megablock.api.v1.NodeService.GetHistory:input_type -> megablock.api.v1.GetHistoryRequest
-	39, // 45: megablock.api.v1.NodeService.Watch:input_type -> megablock.api.v1.WatchRequest
-	46, // 46: megablock.api.v1.NodeService.GetLinks:input_type -> megablock.api.v1.GetLinksRequest
-	47, // 47: megablock.api.v1.NodeService.GetHeightProof:input_type -> megablock.api.v1.GetHeightProofRequest
-	48, // 48: megablock.api.v1.NodeService.GetAccount:input_type -> megablock.api.v1.GetAccountRequest
-	49, // 49: megablock.api.v1.NodeService.GetVotes:input_type -> megablock.api.v1.GetVotesRequest
-	41, // 50: megablock.api.v1.NodeService.GetPass:input_type -> megablock.api.v1.GetPassRequest
-	50, // 51: megablock.api.v1.NodeService.GetStatus:input_type -> megablock.api.v1.GetStatusRequest
-	9,  // 52: megablock.api.v1.NodeService.Submit:output_type -> megablock.api.v1.SubmitResponse
-	11, // 53: megablock.api.v1.NodeService.SubmitStream:output_type -> megablock.api.v1.SubmitStreamResponse
-	15, // 54: megablock.api.v1.NodeService.GetReceipts:output_type -> megablock.api.v1.GetReceiptsResponse
-	17, // 55: megablock.api.v1.NodeService.GetTimeline:output_type -> megablock.api.v1.GetTimelineResponse
-	20, // 56: megablock.api.v1.NodeService.DryRun:output_type -> megablock.api.v1.DryRunResponse
-	24, // 57: megablock.api.v1.NodeService.Query:output_type -> megablock.api.v1.QueryResponse
-	51, // 58: megablock.api.v1.NodeService.GetSchema:output_type -> megablock.api.v1.GetSchemaResponse
-	27, // 59: megablock.api.v1.NodeService.GetRoots:output_type -> megablock.api.v1.GetRootsResponse
-	30, // 60: megablock.api.v1.NodeService.GetMegablock:output_type -> megablock.api.v1.GetMegablockResponse
-	32, // 61: megablock.api.v1.NodeService.StreamMegablocks:output_type -> megablock.api.v1.StreamMegablocksResponse
-	37, // 62: megablock.api.v1.NodeService.GetHistory:output_type -> megablock.api.v1.GetHistoryResponse
-	40, // 63: megablock.api.v1.NodeService.Watch:output_type -> megablock.api.v1.WatchResponse
-	52, // 64: megablock.api.v1.NodeService.GetLinks:output_type -> megablock.api.v1.GetLinksResponse
-	53, // 65: megablock.api.v1.NodeService.GetHeightProof:output_type -> megablock.api.v1.GetHeightProofResponse
-	54, // 66: megablock.api.v1.NodeService.GetAccount:output_type -> megablock.api.v1.GetAccountResponse
-	55, // 67: megablock.api.v1.NodeService.GetVotes:output_type -> megablock.api.v1.GetVotesResponse
-	42, // 68: megablock.api.v1.NodeService.GetPass:output_type -> megablock.api.v1.GetPassResponse
-	56, // 69: megablock.api.v1.NodeService.GetStatus:output_type -> megablock.api.v1.GetStatusResponse
-	52, // [52:70] is the sub-list for method output_type
-	34, // [34:52] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	45, // 22: megablock.api.v1.QueryResponse.attestation:type_name -> megablock.api.v1.Attestation
+	7,  // 23: megablock.api.v1.GetRootsRequest.proof:type_name -> megablock.api.v1.Proof
+	28, // 24: megablock.api.v1.GetRootsResponse.parts:type_name -> megablock.api.v1.PartRoots
+	6,  // 25: megablock.api.v1.GetRootsResponse.certificate:type_name -> megablock.api.v1.Certificate
+	33, // 26: megablock.api.v1.GetMegablockResponse.megablock:type_name -> megablock.api.v1.Megablock
+	33, // 27: megablock.api.v1.StreamMegablocksResponse.megablock:type_name -> megablock.api.v1.Megablock
+	34, // 28: megablock.api.v1.Megablock.parts:type_name -> megablock.api.v1.SubBlock
+	35, // 29: megablock.api.v1.SubBlock.segments:type_name -> megablock.api.v1.Segment
+	7,  // 30: megablock.api.v1.GetHistoryRequest.proof:type_name -> megablock.api.v1.Proof
+	38, // 31: megablock.api.v1.GetHistoryResponse.entries:type_name -> megablock.api.v1.HistoryEntry
+	6,  // 32: megablock.api.v1.GetHistoryResponse.certificates:type_name -> megablock.api.v1.Certificate
+	5,  // 33: megablock.api.v1.HistoryEntry.receipt:type_name -> megablock.api.v1.Receipt
+	38, // 34: megablock.api.v1.WatchResponse.entries:type_name -> megablock.api.v1.HistoryEntry
+	8,  // 35: megablock.api.v1.NodeService.Submit:input_type -> megablock.api.v1.SubmitRequest
+	10, // 36: megablock.api.v1.NodeService.SubmitStream:input_type -> megablock.api.v1.SubmitStreamRequest
+	14, // 37: megablock.api.v1.NodeService.GetReceipts:input_type -> megablock.api.v1.GetReceiptsRequest
+	16, // 38: megablock.api.v1.NodeService.GetTimeline:input_type -> megablock.api.v1.GetTimelineRequest
+	19, // 39: megablock.api.v1.NodeService.DryRun:input_type -> megablock.api.v1.DryRunRequest
+	23, // 40: megablock.api.v1.NodeService.Query:input_type -> megablock.api.v1.QueryRequest
+	46, // 41: megablock.api.v1.NodeService.GetSchema:input_type -> megablock.api.v1.GetSchemaRequest
+	26, // 42: megablock.api.v1.NodeService.GetRoots:input_type -> megablock.api.v1.GetRootsRequest
+	29, // 43: megablock.api.v1.NodeService.GetMegablock:input_type -> megablock.api.v1.GetMegablockRequest
+	31, // 44: megablock.api.v1.NodeService.StreamMegablocks:input_type -> megablock.api.v1.StreamMegablocksRequest
+	36, // 45: megablock.api.v1.NodeService.GetHistory:input_type -> megablock.api.v1.GetHistoryRequest
+	39, // 46: megablock.api.v1.NodeService.Watch:input_type -> megablock.api.v1.WatchRequest
+	47, // 47: megablock.api.v1.NodeService.GetLinks:input_type -> megablock.api.v1.GetLinksRequest
+	48, // 48: megablock.api.v1.NodeService.GetHeightProof:input_type -> megablock.api.v1.GetHeightProofRequest
+	49, // 49: megablock.api.v1.NodeService.GetAccount:input_type -> megablock.api.v1.GetAccountRequest
+	50, // 50: megablock.api.v1.NodeService.GetVotes:input_type -> megablock.api.v1.GetVotesRequest
+	41, // 51: megablock.api.v1.NodeService.GetPass:input_type -> megablock.api.v1.GetPassRequest
+	51, // 52: megablock.api.v1.NodeService.GetStatus:input_type -> megablock.api.v1.GetStatusRequest
+	9,  // 53: megablock.api.v1.NodeService.Submit:output_type -> megablock.api.v1.SubmitResponse
+	11, // 54: megablock.api.v1.NodeService.SubmitStream:output_type -> megablock.api.v1.SubmitStreamResponse
+	15, // 55: megablock.api.v1.NodeService.GetReceipts:output_type -> megablock.api.v1.GetReceiptsResponse
+	17, // 56: megablock.api.v1.NodeService.GetTimeline:output_type -> megablock.api.v1.GetTimelineResponse
+	20, // 57: megablock.api.v1.NodeService.DryRun:output_type -> megablock.api.v1.DryRunResponse
+	24, // 58: megablock.api.v1.NodeService.Query:output_type -> megablock.api.v1.QueryResponse
+	52, // 59: megablock.api.v1.NodeService.GetSchema:output_type -> megablock.api.v1.GetSchemaResponse
+	27, // 60: megablock.api.v1.NodeService.GetRoots:output_type -> megablock.api.v1.GetRootsResponse
+	30, // 61: megablock.api.v1.NodeService.GetMegablock:output_type -> megablock.api.v1.GetMegablockResponse
+	32, // 62: megablock.api.v1.NodeService.StreamMegablocks:output_type -> megablock.api.v1.StreamMegablocksResponse
+	37, // 63: megablock.api.v1.NodeService.GetHistory:output_type -> megablock.api.v1.GetHistoryResponse
+	40, // 64: megablock.api.v1.NodeService.Watch:output_type -> megablock.api.v1.WatchResponse
+	53, // 65: megablock.api.v1.NodeService.GetLinks:output_type -> megablock.api.v1.GetLinksResponse
+	54, // 66: megablock.api.v1.NodeService.GetHeightProof:output_type -> megablock.api.v1.GetHeightProofResponse
+	55, // 67: megablock.api.v1.NodeService.GetAccount:output_type -> megablock.api.v1.GetAccountResponse
+	56, // 68: megablock.api.v1.NodeService.GetVotes:output_type -> megablock.api.v1.GetVotesResponse
+	42, // 69: megablock.api.v1.NodeService.GetPass:output_type -> megablock.api.v1.GetPassResponse
+	57, // 70: megablock.api.v1.NodeService.GetStatus:output_type -> megablock.api.v1.GetStatusResponse
+	53, // [53:71] is the sub-list for method output_type
+	35, // [35:53] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_megablock_api_v1_api_proto_init() }

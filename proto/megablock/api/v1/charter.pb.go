@@ -365,8 +365,10 @@ type GetAccountResponse struct {
 	TimeUnixMs int64 `protobuf:"varint,8,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	// If asked for, and from charter format 4 on: the proof that docs/reference/charter.md
 	// describes, and the certificate of the height.
-	Proof         []byte `protobuf:"bytes,9,opt,name=proof,proto3" json:"proof,omitempty"`
-	Certificate   []byte `protobuf:"bytes,10,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Proof       []byte `protobuf:"bytes,9,opt,name=proof,proto3" json:"proof,omitempty"`
+	Certificate []byte `protobuf:"bytes,10,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// In place of that proof, for a member with a scope.
+	Attestation   *Attestation `protobuf:"bytes,11,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +473,78 @@ func (x *GetAccountResponse) GetCertificate() []byte {
 	return nil
 }
 
+func (x *GetAccountResponse) GetAttestation() *Attestation {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
+// An Attestation is the word of over a third of the power for what a proof would show, as docs/reference/encoding.md
+// defines it. A proof's hashes would let a member test guesses at others' records.
+type Attestation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is a node key of 32 bytes, and its signature of 64.
+	Signatures []byte `protobuf:"bytes,1,opt,name=signatures,proto3" json:"signatures,omitempty"`
+	// The height among whose validators they hold that power.
+	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// Only for a row: its encoding as its last change left it, or empty if there is none.
+	Row           []byte `protobuf:"bytes,3,opt,name=row,proto3" json:"row,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attestation) Reset() {
+	*x = Attestation{}
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attestation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attestation) ProtoMessage() {}
+
+func (x *Attestation) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
+func (*Attestation) Descriptor() ([]byte, []int) {
+	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Attestation) GetSignatures() []byte {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+func (x *Attestation) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Attestation) GetRow() []byte {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
 type GetVotesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in QueryRequest.
@@ -481,7 +555,7 @@ type GetVotesRequest struct {
 
 func (x *GetVotesRequest) Reset() {
 	*x = GetVotesRequest{}
-	mi := &file_megablock_api_v1_charter_proto_msgTypes[6]
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +567,7 @@ func (x *GetVotesRequest) String() string {
 func (*GetVotesRequest) ProtoMessage() {}
 
 func (x *GetVotesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_charter_proto_msgTypes[6]
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +580,7 @@ func (x *GetVotesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVotesRequest.ProtoReflect.Descriptor instead.
 func (*GetVotesRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{6}
+	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetVotesRequest) GetMinHeight() uint64 {
@@ -528,7 +602,7 @@ type GetVotesResponse struct {
 
 func (x *GetVotesResponse) Reset() {
 	*x = GetVotesResponse{}
-	mi := &file_megablock_api_v1_charter_proto_msgTypes[7]
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +614,7 @@ func (x *GetVotesResponse) String() string {
 func (*GetVotesResponse) ProtoMessage() {}
 
 func (x *GetVotesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_charter_proto_msgTypes[7]
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +627,7 @@ func (x *GetVotesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVotesResponse.ProtoReflect.Descriptor instead.
 func (*GetVotesResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{7}
+	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetVotesResponse) GetHeight() uint64 {
@@ -591,7 +665,7 @@ type CouncilVote struct {
 
 func (x *CouncilVote) Reset() {
 	*x = CouncilVote{}
-	mi := &file_megablock_api_v1_charter_proto_msgTypes[8]
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +677,7 @@ func (x *CouncilVote) String() string {
 func (*CouncilVote) ProtoMessage() {}
 
 func (x *CouncilVote) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_charter_proto_msgTypes[8]
+	mi := &file_megablock_api_v1_charter_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +690,7 @@ func (x *CouncilVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CouncilVote.ProtoReflect.Descriptor instead.
 func (*CouncilVote) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{8}
+	return file_megablock_api_v1_charter_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CouncilVote) GetSlot() uint32 {
@@ -669,7 +743,7 @@ const file_megablock_api_v1_charter_proto_rawDesc = "" +
 	"min_height\x18\x02 \x01(\x04R\tminHeight\x12\x1c\n" +
 	"\treference\x18\x03 \x01(\x04R\treference\x12'\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\fR\x0eidempotencyKey\x12\x14\n" +
-	"\x05prove\x18\x05 \x01(\bR\x05prove\"\x8f\x02\n" +
+	"\x05prove\x18\x05 \x01(\bR\x05prove\"\xd0\x02\n" +
 	"\x12GetAccountResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x10\n" +
 	"\x03row\x18\x02 \x01(\fR\x03row\x12\x16\n" +
@@ -682,7 +756,14 @@ const file_megablock_api_v1_charter_proto_rawDesc = "" +
 	"timeUnixMs\x12\x14\n" +
 	"\x05proof\x18\t \x01(\fR\x05proof\x12 \n" +
 	"\vcertificate\x18\n" +
-	" \x01(\fR\vcertificate\"0\n" +
+	" \x01(\fR\vcertificate\x12?\n" +
+	"\vattestation\x18\v \x01(\v2\x1d.megablock.api.v1.AttestationR\vattestation\"W\n" +
+	"\vAttestation\x12\x1e\n" +
+	"\n" +
+	"signatures\x18\x01 \x01(\fR\n" +
+	"signatures\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x10\n" +
+	"\x03row\x18\x03 \x01(\fR\x03row\"0\n" +
 	"\x0fGetVotesRequest\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x01 \x01(\x04R\tminHeight\"w\n" +
@@ -708,7 +789,7 @@ func file_megablock_api_v1_charter_proto_rawDescGZIP() []byte {
 	return file_megablock_api_v1_charter_proto_rawDescData
 }
 
-var file_megablock_api_v1_charter_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_megablock_api_v1_charter_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_megablock_api_v1_charter_proto_goTypes = []any{
 	(*GetLinksRequest)(nil),        // 0: megablock.api.v1.GetLinksRequest
 	(*GetLinksResponse)(nil),       // 1: megablock.api.v1.GetLinksResponse
@@ -716,17 +797,19 @@ var file_megablock_api_v1_charter_proto_goTypes = []any{
 	(*GetHeightProofResponse)(nil), // 3: megablock.api.v1.GetHeightProofResponse
 	(*GetAccountRequest)(nil),      // 4: megablock.api.v1.GetAccountRequest
 	(*GetAccountResponse)(nil),     // 5: megablock.api.v1.GetAccountResponse
-	(*GetVotesRequest)(nil),        // 6: megablock.api.v1.GetVotesRequest
-	(*GetVotesResponse)(nil),       // 7: megablock.api.v1.GetVotesResponse
-	(*CouncilVote)(nil),            // 8: megablock.api.v1.CouncilVote
+	(*Attestation)(nil),            // 6: megablock.api.v1.Attestation
+	(*GetVotesRequest)(nil),        // 7: megablock.api.v1.GetVotesRequest
+	(*GetVotesResponse)(nil),       // 8: megablock.api.v1.GetVotesResponse
+	(*CouncilVote)(nil),            // 9: megablock.api.v1.CouncilVote
 }
 var file_megablock_api_v1_charter_proto_depIdxs = []int32{
-	8, // 0: megablock.api.v1.GetVotesResponse.votes:type_name -> megablock.api.v1.CouncilVote
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	6, // 0: megablock.api.v1.GetAccountResponse.attestation:type_name -> megablock.api.v1.Attestation
+	9, // 1: megablock.api.v1.GetVotesResponse.votes:type_name -> megablock.api.v1.CouncilVote
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_megablock_api_v1_charter_proto_init() }
@@ -740,7 +823,7 @@ func file_megablock_api_v1_charter_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_megablock_api_v1_charter_proto_rawDesc), len(file_megablock_api_v1_charter_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

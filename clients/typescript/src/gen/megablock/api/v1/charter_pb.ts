@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file megablock/api/v1/charter.proto.
  */
 export const file_megablock_api_v1_charter: GenFile = /*@__PURE__*/
-  fileDesc("Ch5tZWdhYmxvY2svYXBpL3YxL2NoYXJ0ZXIucHJvdG8SEG1lZ2FibG9jay5hcGkudjEiNAoPR2V0TGlua3NSZXF1ZXN0Eg0KBWZpcnN0GAEgASgNEhIKCm1pbl9oZWlnaHQYAiABKAQiaQoQR2V0TGlua3NSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFbGlua3MYAiADKAwSEwoLY2VydGlmaWNhdGUYAyABKAwSEwoLbm9kZV9oYXNoZXMYBCABKAwSDAoEaGVhZBgFIAEoDCI7ChVHZXRIZWlnaHRQcm9vZlJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEhIKCm1pbl9oZWlnaHQYAiABKAQiNwoWR2V0SGVpZ2h0UHJvb2ZSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFcHJvb2YYAiABKAwicwoRR2V0QWNjb3VudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoCRISCgptaW5faGVpZ2h0GAIgASgEEhEKCXJlZmVyZW5jZRgDIAEoBBIXCg9pZGVtcG90ZW5jeV9rZXkYBCABKAwSDQoFcHJvdmUYBSABKAgiuwEKEkdldEFjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSCwoDcm93GAIgASgMEg4KBmNyZWRpdBgDIAEoBBIMCgRyYXRlGAQgASgEEg0KBXF1b3RhGAUgASgEEg8KB3NldHRsZWQYBiABKAgSEAoIa2V5X3VzZWQYByABKAgSFAoMdGltZV91bml4X21zGAggASgDEg0KBXByb29mGAkgASgMEhMKC2NlcnRpZmljYXRlGAogASgMIiUKD0dldFZvdGVzUmVxdWVzdBISCgptaW5faGVpZ2h0GAEgASgEImAKEEdldFZvdGVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEg4KBm51bWJlchgCIAEoBBIsCgV2b3RlcxgDIAMoCzIdLm1lZ2FibG9jay5hcGkudjEuQ291bmNpbFZvdGUiQQoLQ291bmNpbFZvdGUSDAoEc2xvdBgBIAEoDRIOCgZtb3Rpb24YAiABKAkSFAoMdGltZV91bml4X21zGAMgASgDQjpaOHRpZGV3YXRlci5leGFtcGxlL21lZ2FibG9jay9wcm90by9tZWdhYmxvY2svYXBpL3YxO2FwaXYxYgZwcm90bzM");
+  fileDesc("Ch5tZWdhYmxvY2svYXBpL3YxL2NoYXJ0ZXIucHJvdG8SEG1lZ2FibG9jay5hcGkudjEiNAoPR2V0TGlua3NSZXF1ZXN0Eg0KBWZpcnN0GAEgASgNEhIKCm1pbl9oZWlnaHQYAiABKAQiaQoQR2V0TGlua3NSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFbGlua3MYAiADKAwSEwoLY2VydGlmaWNhdGUYAyABKAwSEwoLbm9kZV9oYXNoZXMYBCABKAwSDAoEaGVhZBgFIAEoDCI7ChVHZXRIZWlnaHRQcm9vZlJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEhIKCm1pbl9oZWlnaHQYAiABKAQiNwoWR2V0SGVpZ2h0UHJvb2ZSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDQoFcHJvb2YYAiABKAwicwoRR2V0QWNjb3VudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoCRISCgptaW5faGVpZ2h0GAIgASgEEhEKCXJlZmVyZW5jZRgDIAEoBBIXCg9pZGVtcG90ZW5jeV9rZXkYBCABKAwSDQoFcHJvdmUYBSABKAgi7wEKEkdldEFjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSCwoDcm93GAIgASgMEg4KBmNyZWRpdBgDIAEoBBIMCgRyYXRlGAQgASgEEg0KBXF1b3RhGAUgASgEEg8KB3NldHRsZWQYBiABKAgSEAoIa2V5X3VzZWQYByABKAgSFAoMdGltZV91bml4X21zGAggASgDEg0KBXByb29mGAkgASgMEhMKC2NlcnRpZmljYXRlGAogASgMEjIKC2F0dGVzdGF0aW9uGAsgASgLMh0ubWVnYWJsb2NrLmFwaS52MS5BdHRlc3RhdGlvbiI+CgtBdHRlc3RhdGlvbhISCgpzaWduYXR1cmVzGAEgASgMEg4KBmhlaWdodBgCIAEoBBILCgNyb3cYAyABKAwiJQoPR2V0Vm90ZXNSZXF1ZXN0EhIKCm1pbl9oZWlnaHQYASABKAQiYAoQR2V0Vm90ZXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDgoGbnVtYmVyGAIgASgEEiwKBXZvdGVzGAMgAygLMh0ubWVnYWJsb2NrLmFwaS52MS5Db3VuY2lsVm90ZSJBCgtDb3VuY2lsVm90ZRIMCgRzbG90GAEgASgNEg4KBm1vdGlvbhgCIAEoCRIUCgx0aW1lX3VuaXhfbXMYAyABKANCOlo4dGlkZXdhdGVyLmV4YW1wbGUvbWVnYWJsb2NrL3Byb3RvL21lZ2FibG9jay9hcGkvdjE7YXBpdjFiBnByb3RvMw");
 
 /**
  * @generated from message megablock.api.v1.GetLinksRequest
@@ -251,6 +251,13 @@ export type GetAccountResponse = Message<"megablock.api.v1.GetAccountResponse"> 
    * @generated from field: bytes certificate = 10;
    */
   certificate: Uint8Array;
+
+  /**
+   * In place of that proof, for a member with a scope.
+   *
+   * @generated from field: megablock.api.v1.Attestation attestation = 11;
+   */
+  attestation?: Attestation | undefined;
 };
 
 /**
@@ -259,6 +266,42 @@ export type GetAccountResponse = Message<"megablock.api.v1.GetAccountResponse"> 
  */
 export const GetAccountResponseSchema: GenMessage<GetAccountResponse> = /*@__PURE__*/
   messageDesc(file_megablock_api_v1_charter, 5);
+
+/**
+ * An Attestation is the word of over a third of the power for what a proof would show, as docs/reference/encoding.md
+ * defines it. A proof's hashes would let a member test guesses at others' records.
+ *
+ * @generated from message megablock.api.v1.Attestation
+ */
+export type Attestation = Message<"megablock.api.v1.Attestation"> & {
+  /**
+   * Each is a node key of 32 bytes, and its signature of 64.
+   *
+   * @generated from field: bytes signatures = 1;
+   */
+  signatures: Uint8Array;
+
+  /**
+   * The height among whose validators they hold that power.
+   *
+   * @generated from field: uint64 height = 2;
+   */
+  height: bigint;
+
+  /**
+   * Only for a row: its encoding as its last change left it, or empty if there is none.
+   *
+   * @generated from field: bytes row = 3;
+   */
+  row: Uint8Array;
+};
+
+/**
+ * Describes the message megablock.api.v1.Attestation.
+ * Use `create(AttestationSchema)` to create a new message.
+ */
+export const AttestationSchema: GenMessage<Attestation> = /*@__PURE__*/
+  messageDesc(file_megablock_api_v1_charter, 6);
 
 /**
  * @generated from message megablock.api.v1.GetVotesRequest
@@ -277,7 +320,7 @@ export type GetVotesRequest = Message<"megablock.api.v1.GetVotesRequest"> & {
  * Use `create(GetVotesRequestSchema)` to create a new message.
  */
 export const GetVotesRequestSchema: GenMessage<GetVotesRequest> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_charter, 6);
+  messageDesc(file_megablock_api_v1_charter, 7);
 
 /**
  * @generated from message megablock.api.v1.GetVotesResponse
@@ -306,7 +349,7 @@ export type GetVotesResponse = Message<"megablock.api.v1.GetVotesResponse"> & {
  * Use `create(GetVotesResponseSchema)` to create a new message.
  */
 export const GetVotesResponseSchema: GenMessage<GetVotesResponse> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_charter, 7);
+  messageDesc(file_megablock_api_v1_charter, 8);
 
 /**
  * A CouncilVote is one validator's support for a motion.
@@ -339,5 +382,5 @@ export type CouncilVote = Message<"megablock.api.v1.CouncilVote"> & {
  * Use `create(CouncilVoteSchema)` to create a new message.
  */
 export const CouncilVoteSchema: GenMessage<CouncilVote> = /*@__PURE__*/
-  messageDesc(file_megablock_api_v1_charter, 8);
+  messageDesc(file_megablock_api_v1_charter, 9);
 
