@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -107,14 +106,8 @@ func TestAValidatorThatMissesOneTranscriptGoesOnVoting(t *testing.T) {
 				// The others may decide that one height before the transcript has been fetched. A verdict that comes
 				// after the decision is no vote.
 				t.Logf("it had no vote for heights %v, and for %v", missed, pause)
-				if pause > 420*time.Millisecond || len(missed) > 2 || len(missed) > 1 && !silent {
+				if pause > 420*time.Millisecond || len(missed) > 1 {
 					t.Fail()
-				}
-				if silent {
-					bug := knownbug.Expect(t, "a validator misses two heights if a transcript is lost and its sender is silent")
-					if len(missed) > 1 {
-						bug.Errorf("it had no vote for heights %v", missed)
-					}
 				}
 			})
 		})
