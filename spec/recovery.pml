@@ -66,7 +66,7 @@ typedef Validator {
 	byte furthest;   /* the position of its last vote */
 	byte lockRound;  /* of its lock and of its valid block, which is candidate[lockRound] */
 
-	bit hasPrevotedFirst; /* with AHEAD; it never does after a start */
+	bit hasPrevotedFirst; /* with AHEAD; no later run has a grant for this height */
 	bit hasSpentFirst;    /* Record.Spent */
 	byte heard; /* bit j is set if j's second answer has come */
 

@@ -12,7 +12,6 @@
  *
  *   SEVEN       there are seven validators, two of them traitors, a recovery may miss one honest peer, and one is wiped
  *   SLOW_CLOCK  the spare's clock is behind the first machine's start, and no peer is wiped
- *   DEPTH       the machines make first prevotes, up to so many heights above their tips, and no recovery makes up for those
  *   FORGETFUL   a wiped peer is recovered while one machine owes its fence, and an earlier one answers for the key
  */
 #include "common.pml"
@@ -97,9 +96,7 @@ inline restore(owes) {
 	trusts = true;
 	wanted = 0;
 	recalled = false;
-#ifndef DEPTH
 	m[me].missed = 0;
-#endif
 	m[me].memo = stint;
 	m[me].known = m[me].tip;
 	m[me].owed = owes
@@ -110,9 +107,6 @@ inline voidMemo(other) {
 	when(trusts && m[me].missed, reached("a fail-back is noticed"));
 #ifndef NO_VOID
 	trusts = false;
-#ifdef DEPTH
-	m[me].missed = m[me].missed | m[1 - me].missed; /* The memo had its own. */
-#endif
 	m[me].memo = 0;
 	m[me].known = 0;
 	m[me].owed = 0;
@@ -159,9 +153,6 @@ inline heedFence() {
 }
 
 inline start(machine) {
-#ifdef DEPTH
-	when(starts == 0, m[1].missed = (2 << height + DEPTH) - 2);
-#endif
 	starts++;
 	me = machine;
 	answered = 0;
@@ -227,30 +218,6 @@ inline decide(whom) {
 		p[i].waits = 0; p[i].tip = height; p[i].heard = stintOfAnswer; p[i].saved = p[i].heard \
 	}
 
-#ifdef DEPTH
-/* voter.claimFirst. A recovery here finds the very newest height, so it is quiet for two heights less than in the code. */
-#ifdef NO_QUIET_AFTER_FENCE
-#define afterFence (m[me].known + DEPTH - 2)
-#else
-#define afterFence (m[me].known + DEPTH - 1)
-#endif
-#ifdef NO_WATCH
-#define lead DEPTH
-#else
-#define lead (m[me].owed -> 1 : DEPTH)
-#endif
-#define quietThrough (m[me].owed -> m[me].known + DEPTH : (m[me].known -> afterFence : 0))
-#define prevoteAt(ahead) \
-	:: d_step { \
-		running && trusts && current && isGuarded && ahead <= lead && m[me].tip + ahead > quietThrough -> \
-		printf("it prevotes at height %d\n", m[me].tip + ahead); \
-		require(!(m[me].missed >> m[me].tip + ahead & 1), "double first prevote"); \
-		when(m[me].owed, reached("a key prevotes while it owes its fence")); \
-		when(m[me].known && ahead == DEPTH, reached("a key prevotes ahead after its fence")); \
-		m[1 - me].missed = m[1 - me].missed | 1 << m[me].tip + ahead \
-	}
-#endif
-
 active proctype adversary() {
 	/* The first machine has run from the launch. */
 	m[0].memo = 2;
@@ -277,17 +244,11 @@ end:
 	:: d_step { running && !trusts && wanted && ownFence > wanted && !mark[ownFence] -> printf("it has its fence\n"); restore(0) }
 #endif
 	:: d_step { running && mayReturn && count(answered) >= RECOVERY && m[me].tip == height -> printf("it recovers\n"); restore(height + 2) }
-#ifdef DEPTH
-	prevoteAt(1)
-	prevoteAt(2)
-	prevoteAt(3)
-#else
 	:: d_step {
 		running && trusts && current && isGuarded ->
 		printf("it signs at height %d\n", m[me].tip + 1);
 		require(!(m[me].missed >> m[me].tip + 1 & 1), "double signature");
 		when(m[1 - me].memo && starts < STARTS, m[1 - me].missed = m[1 - me].missed | 2 << m[me].tip)
 	}
-#endif
 	od
 }

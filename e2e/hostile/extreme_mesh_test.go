@@ -389,6 +389,7 @@ func (v *vandal) falseCertificate(encoded []byte) []byte {
 }
 
 func (v *vandal) sign(s signer.Statement) signer.Statement {
+	s.Grant = ""
 	copy(s.Signature[:], ed25519.Sign(v.key, wire.SignBytes(v.comet.ChainID, s)))
 	return s
 }

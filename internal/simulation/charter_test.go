@@ -29,7 +29,7 @@ func operatorKey(slot int) ed25519.PrivateKey { return clientKey(byte(100 + slot
 func (l *life) adopt() {
 	must.Do(adoption.Run(l.ctx, adoption.Config{
 		Silent: l.executor.IsUnnamed,
-		Book:   l.store.Book(), Executor: l.executor, NodeKey: l.key.PrivateKey, Logger: slog.New(storyHandler{life: l}),
+		Book:   l.store.Book(), Executor: l.executor, NodeKey: l.key.node, Logger: slog.New(storyHandler{life: l}),
 		Programs: programsOf(l.genesis.Founding()),
 		Operator: func() (format.Address, error) { return format.AddressOf(operatorKey(int(l.peer))), nil },
 		Submit: func(ctx context.Context, txs []*format.Tx) []error {

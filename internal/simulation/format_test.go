@@ -49,7 +49,7 @@ func (w *world) owesFormat3() bool {
 // proven adds the proof of a validator's new key to a call, if the newest charter takes one.
 func (w *world) proven(call format.Leg, name string, k key, operator format.Address) format.Leg {
 	if w.oracle.now().hasFormat3(forever) {
-		call.Call = genesis.ProveKeys(w.genesis.Hash(), name, k.PrivateKey, k.PrivateKey, operator).Append(call.Call)
+		call.Call = genesis.ProveKeys(w.genesis.Hash(), name, k.PrivateKey, k.node, operator).Append(call.Call)
 	}
 	return call
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
 )
@@ -15,10 +17,15 @@ import (
 // A fork by a forgotten lock needs so many coincidences that about one drawn storm in 3,000 has them. Here they are
 // scripted, in the first bare worlds that have four equal validators, of which one is an adversary.
 func TestLocksOutlastARestart(t *testing.T) {
+	amongFour(t, 1, 8, (*world).restartTheLocked)
+}
+
+// amongFour plays a scene in so many bare worlds from a seed on.
+func amongFour(t *testing.T, seed uint64, left int, scene func(*world)) {
 	if seedRuntime == nil {
 		t.Skip("only TestPlantedBugsAreCaught stages it, with a bug and without")
 	}
-	for seed, left := uint64(1), 8; left > 0; seed++ {
+	for ; left > 0; seed++ {
 		if !isBare(seed) {
 			continue
 		}
@@ -33,12 +40,20 @@ func TestLocksOutlastARestart(t *testing.T) {
 					return
 				}
 				left--
-				if r := w.play(w.restartTheLocked); r.Failure != "" {
+				if r := w.play(func() { scene(w) }); r.Failure != "" {
 					t.Error(r.Failure)
 				}
 			})
 		})
 	}
+}
+
+// reaches waits for a step of a script.
+func (w *world) reaches(what string, condition func() bool) bool {
+	if !w.await(time.Now().Add(time.Hour), condition) {
+		w.fail("the script has failed to reach %s: %s", what, w.describe())
+	}
+	return w.ctx.Err() == nil
 }
 
 // restartTheLocked has two validators prevote one block, and lock on another in a later round, which the adversary could then certify.
@@ -51,20 +66,14 @@ func (w *world) restartTheLocked() {
 	w.calm, w.scheduler.rules = false, []*rule{proposals, {kinds: 1 << repair, share: 1, loses: true}}
 	b.tactics = tactics{offers: []offer{b.offerNothing}, replies: []reply{b.replyEmpty}}
 	b.ballots[signer.Prevote], b.ballots[signer.Precommit] = []ballot{b.voteNil}, []ballot{b.voteNil}
-	reaches := func(what string, condition func() bool) bool {
-		if !w.await(time.Now().Add(time.Hour), condition) {
-			w.fail("the script has failed to reach %s: %s", what, w.describe())
-		}
-		return w.ctx.Err() == nil
-	}
 
 	var first *wire.Valid
-	if !reaches("a hidden polka", func() bool { first = b.valid(1, w.auditor.frontier.Round-1); return first != nil }) {
+	if !w.reaches("a hidden polka", func() bool { first = b.valid(1, w.auditor.frontier.Round-1); return first != nil }) {
 		return
 	}
 	b.ballots[signer.Prevote] = []ballot{b.voteLeader}
 	isFree := func(n *node) bool { return n.record().Lock.Height == 0 }
-	if !reaches("the locks", func() bool { return !slices.ContainsFunc(pair, isFree) }) {
+	if !w.reaches("the locks", func() bool { return !slices.ContainsFunc(pair, isFree) }) {
 		return
 	}
 
@@ -81,7 +90,7 @@ func (w *world) restartTheLocked() {
 	}}
 	passes := func(rounds int) bool {
 		last := w.auditor.frontier.Round + rounds
-		return reaches("a later round", func() bool { return w.auditor.frontier.Round > last })
+		return w.reaches("a later round", func() bool { return w.auditor.frontier.Round > last })
 	}
 	if !passes(1) { // A validator that starts in the round of its lock finds the polka, and locks anew.
 		return
@@ -94,4 +103,80 @@ func (w *world) restartTheLocked() {
 		w.heal()
 		w.demandConsensus()
 	}
+}
+
+func TestARecoveryTakesItsLockAtTheSecondHeight(t *testing.T) {
+	amongFour(t, flightSeeds+1, 4, (*world).forgetALockAhead)
+}
+
+// forgetALockAhead has one validator alone see a height decided, precommit at the next, and lose its record. The others learn of the
+// decision once its recovery has begun, and precommit too. That block can then have a certificate, and no later proposal arrives.
+func (w *world) forgetALockAhead() {
+	b := w.byzantine
+	victim, others := b.targets()[0], b.targets()[1:]
+	b.tactics, w.calm = tactics{replies: []reply{b.replyEmpty}}, false
+	precommits := &rule{bySender: true, kinds: 1 << signer.Precommit, loses: true, stopped: map[envelope]bool{{from: victim}: true}}
+	unheard := []*rule{precommits, {kinds: 1 << repair, share: 1, loses: true}}
+	var lock signer.Statement
+	isAhead := func() bool {
+		lock = victim.record().Lock
+		return lock.Round == 0 && lock.Height > w.auditor.decided && !slices.ContainsFunc(others, func(n *node) bool { return n.life.engine.Newest()+2 != lock.Height })
+	}
+	// That takes a moment at which the height above has its polka in time.
+	for attempt := 0; ; attempt++ {
+		w.scheduler.rules = nil
+		if steady := w.auditor.decided + 12; !w.reaches("a steady chain", func() bool { return w.auditor.decided >= steady }) {
+			return
+		}
+		if w.scheduler.rules = unheard; w.await(time.Now().Add(time.Second), isAhead) {
+			break
+		} else if attempt == 20 {
+			w.fail("the script has failed to reach a lock ahead: %s", w.describe())
+		}
+	}
+	below := must.Get(victim.life.engine.Certificate(lock.Height - 1))
+	victim.wipe()
+	victim.forget()
+	precommits.kinds |= 1 << signer.Prevote
+	w.recover(victim, nil)
+	for !victim.record().Recovering || victim.record().Lost { // It must not draw the others on.
+		if !sleep(w.ctx, ms) {
+			return
+		}
+	}
+	if record := victim.record(); record.Abstain+2 != lock.Height {
+		w.fail("the script has failed: it recovers above height %d, and had precommitted at %d", record.Abstain, lock.Height)
+	}
+	for _, n := range b.targets() {
+		n.life.engine.Learn(below)
+	}
+	w.scheduler.rules = []*rule{{kinds: 1<<signer.Propose | 1<<repair, share: 1, loses: true}}
+	if !w.reaches("a block that can be certified", func() bool { return w.auditor.at(lock.Height).certifiable != nil }) {
+		return
+	}
+	if w.reaches("the key's prevote", func() bool { return victim.record().Signed[signer.Prevote].Height == lock.Height }) {
+		w.heal()
+		w.demandConsensus()
+	}
+}
+
+// Fences keep a key from abstaining far above its tip, but the record of an earlier release may still do so.
+func TestAKeyDoesNotVouchBelowItsAbstention(t *testing.T) {
+	amongFour(t, 1, 1, func(w *world) {
+		n, asker := w.byzantine.targets()[0], w.byzantine.targets()[1]
+		vouches := func() bool {
+			reply, err := asker.life.callEarly(w.ctx, n.peer, wire.AskTopic, wire.Ask{Turn: wire.Turn{Height: 1}, Greeting: true}.Append(nil))
+			return err == nil && must.Get(wire.ParseAnswer(reply)).Vouches
+		}
+		if !w.reaches("its word", vouches) {
+			return
+		}
+		n.kill()
+		key := must.Get(signer.Open(n.engineDisk, signerDir, nil, nil))
+		must.Do(errors.Join(key.Abstain(w.auditor.decided+5), key.Close()))
+		*n.memo = memo{}
+		if n.start(); w.await(time.Now().Add(time.Minute), vouches) {
+			w.fail("it vouches at height %d, and may have signed through %d", n.life.engine.Newest(), n.record().Abstain)
+		}
+	})
 }

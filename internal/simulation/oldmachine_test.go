@@ -28,7 +28,7 @@ func (l *life) leaveOldMachine() {
 	book.Reserve(len(l.nodes) - book.Slots())
 	old.engine = must.Get(engine.New(engine.Config{
 		Genesis: l.genesis, Book: book, FS: l.engineDisk.CrashClone(noLoss(l.dice)), Dir: engineDir, SignerDir: signerDir,
-		Key: l.key, NodeKey: l.key.PrivateKey, Memo: new(*l.memo), Network: cutOff{old.endpoint},
+		Key: l.key, NodeKey: l.key.node, Memo: new(*l.memo), Network: cutOff{old.endpoint},
 	}))
 	old.serveLinks()
 	go func() { must.Do(old.engine.Run(old.ctx, bareChain{old})) }()

@@ -184,7 +184,7 @@ func Shape(s *Store) (uint64, string) { return s.prunings.Load(), string(s.held(
 
 var IsGenuine func(public, message, signature []byte) bool
 `},
-	swap("internal/consensus/engine/key.go", "!k.PubKey.VerifySignature(message, signature)", "!IsGenuine(k.Bytes(), message, signature) && ${0}"),
+	swap("internal/consensus/engine/key.go", "!public.VerifySignature(c.Message, c.Signature)", "!IsGenuine(c.Key[:], c.Message, c.Signature) && ${0}"),
 }
 
 // seededBinary returns the path of a seeded build of these tests, with further

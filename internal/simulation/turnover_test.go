@@ -8,7 +8,6 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
-	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 )
 
 const (
@@ -55,9 +54,9 @@ func (w *world) drawAmendment() format.Leg {
 				format.Text(map[bool]string{false: "bundles", true: "singles_only"}[newcomer.SinglesOnly]), format.Text(""))
 		default:
 			n := w.nodes[slot]
-			n.keys = append(n.keys, key{certificatetest.Key(100*len(n.keys) + slot)})
+			n.keys = append(n.keys, keysOf(100*len(n.keys)+slot, true))
 			next := n.keys[len(n.keys)-1]
-			leg = w.proven(nodeLeg("rotate", name, next.address().Value(), next.address().Value()), name.Data, next, format.Address{})
+			leg = w.proven(nodeLeg("rotate", name, format.AddressOf(next.PrivateKey).Value(), next.address().Value()), name.Data, next, format.Address{})
 		}
 		next := amended(roster, must.Get(format.ParseCall(leg.Call)))
 		faulty := next.Sum(func(slot int) bool { return w.nodes[slot].adversary != nil || w.nodes[slot].fragile })
@@ -197,7 +196,7 @@ func (l *life) followKeys() {
 				l.restart(l.node)
 			}
 		case next.address() != l.presented && current && !pinned && decided+genesis.Notice/2 >= era.Start && decided+1 < era.Start:
-			must.Do(l.engine.Succeed(next, next.PrivateKey))
+			must.Do(l.engine.Succeed(next, next.node))
 			l.presented = next.address()
 		}
 	}

@@ -30,10 +30,12 @@ type Equivocation struct {
 	Proof     [2]Signed     `json:"proof"`
 }
 
-// Signed is a message and its ed25519 signature.
+// Signed is a message and its ed25519 signature. That is by the consensus key, or else by a Key that it has named in a Grant.
 type Signed struct {
-	Message   []byte `json:"message"`
-	Signature []byte `json:"signature"`
+	Message   []byte  `json:"message"`
+	Signature []byte  `json:"signature"`
+	Key       []byte  `json:"key,omitempty"`
+	Grant     *Signed `json:"grant,omitempty"`
 }
 
 // evidence keeps the first equivocation of each key, in a file of its own.
@@ -98,7 +100,7 @@ func (e *evidence) place(offence *Equivocation) {
 	for _, half := range offence.Proof {
 		at := wire.PositionOf(half.Message)
 		v := e.at(at.Height).members[offence.Validator]
-		if ed25519.Verify(v.ConsensusKey[:], half.Message, half.Signature) || ed25519.Verify(v.NodeKey[:], half.Message, half.Signature) {
+		if ed25519.Verify(v.ConsensusKey[:], half.Message, half.Signature) || len(half.Key) == ed25519.PublicKeySize && ed25519.Verify(half.Key, half.Message, half.Signature) {
 			offence.Height, offence.Round, offence.Step = at.Height, at.Round, at.Step.String()
 		}
 	}

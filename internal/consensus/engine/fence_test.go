@@ -49,7 +49,7 @@ func TestTheMemoOfAnEarlierReleaseGetsItsKeyAFence(t *testing.T) {
 	inFencedArena(t, upgraded, func(t *testing.T, a *arena, s *seat) {
 		a.stop(upgraded, absent)
 		content := s.memo().Read()
-		earlier := content[:len(content)-binary.Size(fencing{})-binary.Size(reminder{}.Prevoted)]
+		earlier := content[:len(content)-binary.Size(fencing{})]
 		check(t, s.memo().Write(earlier))
 		if a.start(upgraded); !a.decidesWithin(witnessPatience, s.Newest()+6, upgraded) || !s.newestFences().Of(upgraded).WasOwed() || s.voter.owed.Load() > 0 {
 			t.Fatalf("it says %q, and the chain has the fences %v", s.Status().Reason, s.newestFences())

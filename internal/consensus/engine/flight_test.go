@@ -116,7 +116,7 @@ func TestThePolkaOfAnOrphanDecidesNothing(t *testing.T) {
 	}
 }
 
-// The others' node keys make a polka for a block that this validator refuses. Their consensus keys sign nothing.
+// The others' granted keys make a polka for a block that this validator refuses. It hears of no precommit.
 func TestAFirstPolkaDoesNotStandInForAValidatorsOwnVerdict(t *testing.T) {
 	const victim, stolen = 0, format.Height(30)
 	inFlight(t, 4, func(a *arena) {

@@ -5,13 +5,16 @@ import (
 	"sync"
 
 	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/types"
+
+	"tidewater.example/megablock/format"
 )
 
-// remembered is how many good signatures a key keeps: those of the last few rounds and heights.
-const remembered = 16
+// remembered is how many good signatures a key keeps: those of the last few rounds and heights, and their grants.
+const remembered = 32
 
-// A key is a validator's public key, which checks a recent signature only once.
+// A key is a validator's public key, which checks a recent signature only once. It does so for the keys that it has granted too.
 //
 // A vote comes again in a polka, and a precommit in the next block, which is checked while consensus
 // stands still. With these keys the inbox has done that work beforehand, on all cores.
@@ -20,35 +23,44 @@ type key struct {
 	crypto.PubKey
 
 	mu   sync.Mutex
-	good []Signed // the newest last
+	good []format.Claim // the newest last
 }
 
 // Type hides the algorithm, or CometBFT would go around VerifySignature for a commit.
 func (*key) Type() string { return "remembering" }
 
 func (k *key) VerifySignature(message, signature []byte) bool {
-	if k.remembers(message, signature) {
+	return k.verifies(format.Claim{Key: format.Address(k.Bytes()), Message: message, Signature: signature})
+}
+
+func (k *key) verifies(c format.Claim) bool {
+	if k.remembers(c) {
 		return true
 	}
-	if !k.PubKey.VerifySignature(message, signature) {
+	public := k.PubKey
+	if c.Key != format.Address(k.Bytes()) {
+		public = ed25519.PubKey(c.Key[:])
+	}
+	if !public.VerifySignature(c.Message, c.Signature) {
 		return false
 	}
-	k.remember(message, signature)
+	k.remember(c)
 	return true
 }
 
 // remember takes a signature that is known to be good.
-func (k *key) remember(message, signature []byte) {
+func (k *key) remember(c format.Claim) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.good = appendBounded(k.good, Signed{slices.Clone(message), slices.Clone(signature)}, remembered)
+	c.Message, c.Signature = slices.Clone(c.Message), slices.Clone(c.Signature)
+	k.good = appendBounded(k.good, c, remembered)
 }
 
-func (k *key) remembers(message, signature []byte) bool {
+func (k *key) remembers(c format.Claim) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return slices.ContainsFunc(k.good, func(s Signed) bool {
-		return slices.Equal(s.Signature, signature) && slices.Equal(s.Message, message)
+	return slices.ContainsFunc(k.good, func(good format.Claim) bool {
+		return slices.Equal(good.Signature, c.Signature) && good.Key == c.Key && slices.Equal(good.Message, c.Message)
 	})
 }
 

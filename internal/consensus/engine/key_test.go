@@ -9,6 +9,7 @@ import (
 	"github.com/cometbft/cometbft/crypto"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 )
 
@@ -28,7 +29,7 @@ func TestAKeyRemembersOnlyWhatWasSigned(t *testing.T) {
 	for i := range byte(3 * remembered) {
 		message := []byte{i}
 		signature, before := ed25519.Sign(private, message), checks.Load()
-		if !k.VerifySignature(message, signature) || !k.remembers(message, signature) || checks.Load() != before+1 {
+		if !k.VerifySignature(message, signature) || !k.remembers(format.Claim{Key: format.AddressOf(private), Message: message, Signature: signature}) || checks.Load() != before+1 {
 			t.Fatalf("message %d was not checked once", i)
 		}
 		forged := slices.Clone(signature)

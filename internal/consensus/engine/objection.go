@@ -77,9 +77,6 @@ func (v *voter) whyLost() string {
 // warnings says what would make the next start need an operator.
 func (v *voter) warnings() (warnings []string) {
 	e, event := v.engine, "reboot this machine"
-	if v.isSplit() {
-		warnings = append(warnings, rejoin.WhySplit)
-	}
 	if v.memoless.Load() {
 		event = "restart this node"
 		warnings = append(warnings, "it has no place in memory for its last signature, so every start counts as a reboot: "+

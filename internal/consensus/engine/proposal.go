@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/consensus/tendermint"
@@ -49,8 +50,13 @@ func (s *session) lead(depth int) (due time.Time) {
 	}
 	b := f.build
 	switch may := valid.round() < turn.Round && s.undecided(turn.Height); {
-	case !open && (!may || valid != nil):
-	case !may:
+	case !open && (!may || valid != nil), may && turn.Round == 0 && s.voter.awaitsGrant(turn.Height):
+	case turn.Round == 0 && s.lacksGrant(turn.Height):
+		// After a restart of all nobody has one, and their passes would cost them the later rounds too.
+		if depth > 0 && s.state.Round == 0 {
+			s.pass(f, turn)
+		}
+	case !may, turn.Round == 0 && s.voter.hasSaid(turn.Height, signer.Propose):
 		s.pass(f, turn)
 	case valid != nil:
 		s.propose(f, turn, valid.held, valid.Polka)
@@ -72,6 +78,11 @@ func (s *session) lead(depth int) (due time.Time) {
 		}
 	}
 	return due
+}
+
+// lacksGrant reports whether this run will make no first statement at a height.
+func (s *session) lacksGrant(height format.Height) bool {
+	return !s.voter.awaitsGrant(height) && s.voter.grantFor(height) == nil
 }
 
 // complete fills in the draw of a new manifest, and puts it into a block.
@@ -108,9 +119,9 @@ func (s *session) propose(f *flight, turn wire.Turn, block *heldBlock, polka wir
 	if polka != nil {
 		i.ValidRound = polka.Turn().Round
 	}
-	if i.IsFirst() {
-		s.voter.sayFirst(i)
-	} else {
+	if !i.IsFirst() {
 		s.voter.intend(i)
+	} else if !s.voter.sayFirst(i) {
+		s.pass(f, turn)
 	}
 }

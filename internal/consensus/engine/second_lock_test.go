@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
-	"tidewater.example/megablock/internal/consensus/rejoin"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -73,29 +71,6 @@ func TestARecoveredKeyTakesALockAtItsSecondHeightToo(t *testing.T) {
 		block := others[3].showFirstPolka(others[3])
 		if !a.within(time.Minute, func() bool { return !record().Recovering }) || record().Lock.Height != 2 || record().Lock.Block != block {
 			t.Errorf("its record is %+v", record())
-		}
-	})
-}
-
-func TestTwoFirstPolkasStopARecoveryAndRaiseAnAlarm(t *testing.T) {
-	atSecondHeight(t, func(t *testing.T, a *arena, others []*plug) {
-		s := a.seats[0]
-		others[1].showFirstPolka(others[1])
-		others[2].showFirstPolka(others[2])
-		time.Sleep(time.Second)
-		others[3].showAt(2, 0, 1)
-		if a.within(time.Minute, func() bool { return !s.voter.signer.Record().Recovering }) {
-			t.Errorf("it has taken the lock %+v", s.voter.signer.Record().Lock)
-		}
-		if status := s.Status(); !strings.Contains(status.Reason, rejoin.WhySplit) || len(status.Warnings) == 0 || status.Warnings[0] != rejoin.WhySplit {
-			t.Errorf("it says %q, and warns of %q", status.Reason, status.Warnings)
-		}
-		held := s.inbox.valid(2).Block().Hash
-		for hash, shown := range map[format.Hash]bool{held: false, {1}: true} {
-			ask := wire.Ask{Turn: wire.Turn{Height: 2}, Valid: hash}
-			if answer := must.Get(wire.ParseAnswer(must.Get(others[1].Call(t.Context(), 0, wire.AskTopic, ask.Append(nil))))); (answer.Valid != nil) != shown {
-				t.Errorf("to a peer that holds %.6s it shows %v", hash, answer.Valid)
-			}
 		}
 	})
 }

@@ -82,7 +82,7 @@ func TestNoSignatureIsCheckedTwice(t *testing.T) {
 				vote := &votes[validator]
 				vote.Signature[0]++
 				k := s.roster().checking.Validators[s.roster().Seat[validator]].PubKey.(*key)
-				k.good = append(k.good, Signed{s.roster().signBytes(*vote), vote.Signature[:]})
+				k.good = append(k.good, format.Claim{Key: format.Address(k.Bytes()), Message: s.roster().signBytes(*vote), Signature: vote.Signature[:]})
 				s.deliver(validator, wire.VoteTopic, vote.Append(nil))
 			}
 			return votes

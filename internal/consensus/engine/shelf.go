@@ -55,14 +55,6 @@ func (s *shelf) settle(below format.Hash) {
 	maps.DeleteFunc(s.proposals, func(_ int, p *proposal) bool { return !s.fits(p.held) })
 }
 
-// addFirst keeps an author's last two first proposals. An honest one makes another only on another parent.
-func (s *shelf) addFirst(p *proposal) {
-	own := slices.DeleteFunc(slices.Clone(s.firsts), func(other *proposal) bool { return other.author != p.author })
-	if !slices.ContainsFunc(own, func(other *proposal) bool { return other.Block == p.Block }) {
-		s.firsts = append(slices.DeleteFunc(s.firsts, func(other *proposal) bool { return len(own) > 1 && other == own[0] }), p)
-	}
-}
-
 // held returns a block's content, or nil.
 func (s *shelf) held(name signer.Block) *heldBlock {
 	if s.locked != nil && s.locked.name == name {

@@ -112,32 +112,19 @@ func (in *inbox) emptyTray() {
 func (in *inbox) addVotes(votes []wire.Vote) {
 	var claims []format.Claim
 	var keys []*key
-	for i := range votes {
-		vote := &votes[i]
-		k, message := in.at(vote.Height).usualKey(vote.Validator, vote.Statement), in.signBytes(vote.Statement)
-		if k != nil && !k.remembers(message, vote.Signature[:]) {
-			keys, claims = append(keys, k), append(claims, format.Claim{Key: format.Address(k.Bytes()), Message: message, Signature: vote.Signature[:]})
+	for _, vote := range votes {
+		k, needed := in.at(vote.Height).claims(vote.Validator, vote.Statement)
+		for _, c := range slices.DeleteFunc(needed, k.remembers) {
+			keys, claims = append(keys, k), append(claims, c)
 		}
 	}
 	right, _ := in.tray.verifier.Each(claims, false)
 	for i, k := range keys {
 		if right[i] {
-			k.remember(claims[i].Message, claims[i].Signature)
+			k.remember(claims[i])
 		}
 	}
 	for _, vote := range votes {
 		in.addVote(vote.Validator, vote.Statement)
-	}
-}
-
-// usualKey returns the key with which a validator signs such a statement, or nil if it has no seat.
-func (r *roster) usualKey(validator int, s signer.Statement) *key {
-	switch seat := r.Seat[validator]; {
-	case seat < 0:
-		return nil
-	case s.IsFirst():
-		return r.nodeKeys[validator]
-	default:
-		return r.checking.Validators[seat].PubKey.(*key)
 	}
 }

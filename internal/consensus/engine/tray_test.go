@@ -25,10 +25,8 @@ func TestManyVotesAreCheckedTogetherAndAQuorumWaitsForNothing(t *testing.T) {
 		s.expect(t, 0, signer.Prevote, p.Block)
 		var checks atomic.Int64
 		for _, validator := range validatorsFrom(1, 99) {
-			for _, step := range []signer.Step{signer.Prevote, signer.Precommit} {
-				k := s.roster().usualKey(validator, signer.Statement{Position: signer.Position{Height: 2, Step: step}})
-				k.PubKey = countingKey{k.PubKey, &checks}
-			}
+			k, _ := s.roster().claims(validator, signer.Statement{})
+			k.PubKey = countingKey{k.PubKey, &checks}
 		}
 		s.vote(0, signer.Prevote, p.Block, validatorsFrom(1, 66)...)
 		s.expect(t, 0, signer.Precommit, p.Block)

@@ -30,7 +30,7 @@ type trial struct {
 // try puts a block on trial in the flight at some depth, and follows it to the next. It does nothing while the key may not vote there.
 func (s *session) try(depth int, block *heldBlock) {
 	f, turn := s.flights[depth], s.turnAt(depth)
-	if !s.undecided(f.height) {
+	if !s.undecided(f.height) || turn.Round == 0 && s.voter.awaitsGrant(f.height) {
 		return
 	}
 	if now := time.Now(); now.Before(f.slot) { // This validator runs late, and must not hold up another round.
@@ -73,7 +73,7 @@ func (s *session) try(depth int, block *heldBlock) {
 }
 
 // check is all that the engine asks of a proposed block. A polka excuses only what depends on the round or the moment,
-// since a first one has nothing but node keys behind it.
+// since no signer has seen the votes of a first one.
 func (s *session) check(below parent, turn wire.Turn, round Round, block *heldBlock) (*format.Manifest, error) {
 	if err := s.checkOnce(below, block); err != nil {
 		return nil, err
@@ -162,7 +162,7 @@ func (s *session) verdict(block signer.Block) tendermint.Verdict {
 	return t.verdict
 }
 
-// isWary reports whether the current turn's prevotes are signed by node keys.
+// isWary reports whether the current turn's prevotes are signed by granted keys, which lie in the validators' memory even if their consensus keys do not.
 func (s *session) isWary() bool {
 	return signer.Position{Height: s.turn.Height, Round: s.turn.Round, Step: signer.Prevote}.IsFirst()
 }

@@ -26,8 +26,6 @@ type Facts struct {
 	Peers        []Peer // by slot
 	// Valid is the precommit that a validator would have made on the latest valid block of the height of the votes, or zero.
 	Valid signer.Statement
-	// Split says that two blocks of the open height have polkas of round 0. Either may then have a certificate.
-	Split bool
 	// AwaitedFollower is the place, from 1, of the first listed follower that has yet to answer a lost record, or 0.
 	AwaitedFollower int
 

@@ -37,10 +37,6 @@ const Poll = 20 * time.Millisecond
 // AwaitsRosters is what the operator is told until [Facts.KnowsRosters].
 const AwaitsRosters = "execution is catching up, and until then the key cannot know whom it must hear from"
 
-// WhySplit is what the operator is told of [Facts.Split].
-const WhySplit = "two blocks have a quorum's first prevotes at the open height, so over a third of the power is faulty or has lost its node keys. " +
-	"If the chain has halted, see \"Two blocks in the first round\" in docs/run/operations.md"
-
 // A State is how far a key has come.
 type State uint8
 
@@ -234,8 +230,6 @@ func relock(f *Facts) Step {
 		step.Action = Forgo
 	case opening.After(f.Peers[f.Self].Furthest):
 		step.Obstacle = fmt.Sprintf("its recovery waits for the key to sign in round %d", opening.Round)
-	case f.Split && f.Valid.Round == 0:
-		step.Obstacle = "its recovery cannot tell which block to lock on: " + WhySplit
 	case unheard == "" || f.Record.Unattended && power.HidesNoQuorum(f.Open, f.passedOrForgot):
 		if step.Action = Relock; f.Record.BarredRounds[1] > 0 && !f.spentAhead() {
 			step.Action = RelockHere

@@ -96,15 +96,6 @@ func TestEveryRecoveryDrawsTheOthersToTheSpendingRound(t *testing.T) {
 	}
 }
 
-func TestARecoveryLocksOnNeitherOfTwoFirstPolkas(t *testing.T) {
-	m, f := new(Machine), started(signer.Record{Recovering: true, Abstain: 10, BarredRounds: [2]int{3}})
-	f.hear(3, 0, 1, 2, 3)
-	f.Split, f.Valid.Height = true, 11
-	m.expect(t, f, Step{State: Recovering})
-	f.Valid.Round = 1 // whose polka is for the block that has a certificate, if either has
-	m.expect(t, f, Step{State: Recovering, Action: Relock, Height: 11})
-}
-
 func TestARecoveryGoesOnAtTheFirstHeightOfValidatorsThatItHasNotDrawnOn(t *testing.T) {
 	for name, change := range map[string]func(*Facts){
 		"one joins": func(f *Facts) {

@@ -236,7 +236,7 @@ func (r *Record) encode() []byte {
 func readRecord(r *codec.Reader) (record Record) {
 	r.Tag(tagRecord, "a signer's record")
 	record.Lost = r.Bool()
-	record.Witnessed = readPosition(r)
+	record.Witnessed = readPosition(r, stepCount)
 	record.Recovering = r.Bool()
 	record.Gone = codec.List(r, format.MaxValidators, 1, "validators", func(r *codec.Reader) int {
 		return r.Int(format.MaxValidators-1, "validator")

@@ -37,8 +37,8 @@ func (p Position) After(q Position) bool {
 }
 
 // IsFirst reports whether p is for a first statement: a proposal or prevote of round 0. Those may be made while lower heights
-// are undecided, which no [Signer] could allow, so the node key signs them and no record has them. Nothing is below height 1,
-// so its prevote is left to the signer.
+// are undecided, which no [Signer] could allow, so a key with a [Grant] signs them and no record has them. Nothing is below
+// height 1, so its prevote is left to the signer.
 func (p Position) IsFirst() bool {
 	return p.Height > 0 && p.Round == 0 && (p.Step == Propose || p.Step == Prevote && p.Height > 1)
 }
@@ -51,11 +51,11 @@ func (p Position) append(b []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, p.Height), p.Round), p.Step)
 }
 
-func readPosition(r *codec.Reader) Position {
+func readPosition(r *codec.Reader, steps Step) Position {
 	return Position{
 		Height: format.Height(r.Int(math.MaxInt-1, "height")),
 		Round:  r.Int(math.MaxInt32-1, "round"),
-		Step:   Step(r.Int(int(Precommit), "step")),
+		Step:   Step(r.Int(int(steps)-1, "step")),
 	}
 }
 
@@ -96,6 +96,8 @@ type Statement struct {
 	ValidRound int
 	Time       int64 // Unix nanoseconds: see [TimeOf]
 	Signature  [ed25519.SignatureSize]byte
+	// Grant names the key of a first statement's signature. If it is empty, that is the consensus key.
+	Grant Grant
 }
 
 // HasSignature reports whether s has been signed. It checks nothing.
@@ -112,11 +114,15 @@ func TimeOf(moment time.Time) int64 {
 }
 
 // MaxStatementBytes bounds the encoding of a statement.
-const MaxStatementBytes = 176
+const MaxStatementBytes = 176 + GrantBytes
 
-// Append appends the encoding of s.
+// Append appends the encoding of s. Its step says whether a grant follows.
 func (s Statement) Append(b []byte) []byte {
-	b = s.Block.Append(s.append(b))
+	marked := s.Position
+	if s.Grant != "" {
+		marked.Step += stepCount
+	}
+	b = s.Block.Append(append(marked.append(b), s.Grant...))
 	if s.Step == Propose {
 		b = codec.AppendUint(b, s.ValidRound+1)
 	}
@@ -125,7 +131,10 @@ func (s Statement) Append(b []byte) []byte {
 
 // ReadStatement reads what [Statement.Append] wrote.
 func ReadStatement(r *codec.Reader) (s Statement) {
-	s.Position = readPosition(r)
+	if s.Position = readPosition(r, 2*stepCount); s.Step >= stepCount {
+		s.Step -= stepCount
+		s.Grant = ReadGrant(r)
+	}
 	s.Block = ReadBlock(r)
 	if s.Step == Propose {
 		s.ValidRound = r.Int(math.MaxInt32, "valid round") - 1

@@ -160,6 +160,7 @@ func (a *adversary) peers(offset int) (peers []mesh.Peer) {
 
 // sign signs behind the signer's back.
 func (a *adversary) sign(s signer.Statement) signer.Statement {
+	s.Grant = "" // It signs with the consensus key itself.
 	copy(s.Signature[:], ed25519.Sign(a.key, wire.SignBytes(a.comet.ChainID, s)))
 	return s
 }

@@ -1,0 +1,91 @@
+package engine
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"sync/atomic"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/consensus/signer"
+)
+
+// This file makes first statements, with keys that the consensus key has granted: see [signer.Grant].
+// Such a key never leaves the memory of the run that drew it, so no other run can sign at its heights.
+
+// grants are what one run may make first statements with, and how far it has.
+type grants struct {
+	held               atomic.Pointer[[2]grantedKey] // the last two
+	settled            atomic.Uint64                 // the height of the last position at which it has got a grant, or found that it cannot
+	proposed, prevoted atomic.Uint64                 // the heights of its last
+}
+
+type grantedKey struct {
+	at    signer.Position
+	by    format.Address
+	key   ed25519.PrivateKey
+	grant signer.Grant
+}
+
+// awaitsGrant reports whether it is too early to say if this run has a key for a height.
+func (v *voter) awaitsGrant(height format.Height) bool {
+	return uint64(signer.GrantAt(height).Height) > v.grants.settled.Load()
+}
+
+// obtainGrants comes before the key signs at a height, where nothing objects. It asks once for each grant that would be out of reach afterwards.
+func (v *voter) obtainGrants(height format.Height) error {
+	for _, covered := range []format.Height{height, height + signer.GrantLead} {
+		if !v.awaitsGrant(covered) {
+			continue
+		}
+		at, record := signer.GrantAt(covered), v.signer.Record()
+		if at.After(record.Last()) && !record.Bars(at) && v.engine.greeting.permits(at.Height) {
+			_, key, _ := ed25519.GenerateKey(nil) // It never fails.
+			want := signer.Granting(at, format.AddressOf(key))
+			switch said, err := v.sign(&intent{Statement: want}); {
+			case errors.Is(err, signer.ErrDisk):
+				return err
+			case err != nil || said.Time != want.Time:
+				v.engine.log.Warn("cannot sign", "position", at, "error", err)
+			default:
+				v.grants.held.Store(&[2]grantedKey{v.grants.held.Load()[1], {at, v.keysAt(at.Height).address, key, signer.GrantOf(said)}})
+			}
+		}
+		v.grants.settled.Store(uint64(at.Height))
+		v.engine.inbox.news.Ring()
+	}
+	return nil
+}
+
+// grantFor returns this run's key for a height, or nil.
+func (v *voter) grantFor(height format.Height) *grantedKey {
+	for _, held := range v.grants.held.Load() {
+		if held.at == signer.GrantAt(height) && held.by == v.engine.at(height).members[v.self].ConsensusKey {
+			return &held
+		}
+	}
+	return nil
+}
+
+func (g *grants) last(step signer.Step) *atomic.Uint64 {
+	if step == signer.Propose {
+		return &g.proposed
+	}
+	return &g.prevoted
+}
+
+// hasSaid reports whether this run has made a first statement at a height or above, on whatever parent.
+func (v *voter) hasSaid(height format.Height, step signer.Step) bool {
+	return v.grants.last(step).Load() >= uint64(height)
+}
+
+// sayFirst signs and sends a first statement, and reports whether it might. It waits for no disk or signer.
+func (v *voter) sayFirst(i *intent) bool {
+	said, held := i.Statement, v.grantFor(i.Height)
+	if held == nil || v.hasSaid(i.Height, i.Step) || v.objection(i.Height) != "" {
+		return false
+	}
+	v.grants.last(i.Step).Store(uint64(i.Height))
+	said.Grant = held.grant
+	copy(said.Signature[:], ed25519.Sign(held.key, v.engine.signBytes(said)))
+	return v.send(i, said)
+}
