@@ -174,7 +174,6 @@ func TestAKeyDoesNotVouchBelowItsAbstention(t *testing.T) {
 		n.kill()
 		key := must.Get(signer.Open(n.engineDisk, signerDir, nil, nil))
 		must.Do(errors.Join(key.Abstain(w.auditor.decided+5), key.Close()))
-		*n.memo = memo{}
 		if n.start(); w.await(time.Now().Add(time.Minute), vouches) {
 			w.fail("it vouches at height %d, and may have signed through %d", n.life.engine.Newest(), n.record().Abstain)
 		}

@@ -39,7 +39,7 @@ func (g *greeting) permits(height format.Height) bool {
 // found is [Engine.Current], for voting alone.
 func (e *Engine) found() (height format.Height, known bool) {
 	newest := e.Newest()
-	if height, known = e.Current(); known || !e.greeting.mayEndEra() {
+	if height, known = e.Current(); known || !e.greeting.mayEndEra() || e.awaitedByQuorumKey() != nil {
 		return height, known
 	}
 	return newest, true

@@ -302,3 +302,9 @@ func TestAnAnswerLeavesThePeersStint(t *testing.T) {
 		}
 	})
 }
+
+func (f *stintFile) hasMet(validator int) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.heard.stints[validator]) > 0
+}

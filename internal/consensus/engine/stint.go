@@ -91,7 +91,7 @@ func (v *voter) count(validator int, named wire.Stint, tip format.Height, answer
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.told[validator] = named; named.Number == o.Number {
-		if o.stint != v.recalled && !slices.Contains(v.gone, validator) {
+		if o.stint != v.recalled && !slices.Contains(v.began.Gone, validator) {
 			o.kept[validator] = tip
 		}
 		answer()
@@ -125,17 +125,18 @@ func (v *voter) voidMemo(other uint64) {
 }
 
 // awaitedByQuorumKey names the validators for which a key that is a quorum by itself waits, although it needs no votes of theirs:
-// only they can show that it has run on another machine. It must hear over half of the power that has ever greeted this
-// machine. No timer ends that wait, since after a fail-back such a key would fork the chain alone. Its operator can name them as gone.
+// only they can show that it has run on another machine. Unless it has never signed, it must hear over half of their power,
+// and an answer without a record shows nothing. No timer ends that wait, since after a fail-back such a key would fork the chain alone.
+// Its operator can, whose recovery hears all that are not gone.
 func (e *Engine) awaitedByQuorumKey() []string {
-	r := e.vouching()
-	if e.voter == nil || r.power(e.voter.self) < r.quorum || e.greeting.allTestified() {
+	v := e.voter
+	if v == nil || v.began.IsUnused() || v.began.Recovering && !v.began.Unattended {
 		return nil
 	}
-	gone := e.voter.signer.Record().Gone
-	met := func(validator int) bool { return e.stints.hasMet(validator) && !slices.Contains(gone, validator) }
-	if 2*r.weigh(e.greeting.hasAnswered) > r.weigh(met) {
-		return nil
+	for _, r := range []*roster{e.inForce(), e.vouching()} {
+		if own := r.power(v.self); own >= r.quorum && 2*r.weigh(e.greeting.isWitness) <= r.members.Total()-own {
+			return r.namesBut(func(validator int) bool { return validator == v.self || e.greeting.isWitness(validator) })
+		}
 	}
-	return r.namesBut(func(validator int) bool { return !met(validator) || e.greeting.hasAnswered(validator) })
+	return nil
 }

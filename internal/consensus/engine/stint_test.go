@@ -3,7 +3,9 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -189,6 +191,45 @@ func TestAKeyThatIsAQuorumByItselfAsksItsPeersAfterAFailBack(t *testing.T) {
 			t.Errorf("once its peers are named as gone, it says %q, or has signed %d times again", first.Status().Reason, len(a.twice))
 		}
 	})
+}
+
+// The spare has decided heights that the first machine could decide anew alone. Those who know of it are out of reach.
+func TestAKeyThatIsAQuorumByItselfTakesNoLossOfMemoryForAnAnswer(t *testing.T) {
+	for name, c := range map[string]struct {
+		powers []int64
+		lose   func(a *arena, first *seat)
+	}{
+		"its largest peer is wiped": {[]int64{80, 12, 4, 4}, func(a *arena, _ *seat) { a.seats[1].fs = vfs.NewMem(); a.start(1) }},
+		"it has lost its stints": {[]int64{90, 4, 3, 3}, func(a *arena, first *seat) {
+			check(a.t, errors.Join(first.fs.Remove("signer/stints.0"), first.fs.Remove("signer/stints.1")))
+		}},
+	} {
+		for _, rebooted := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", rebooted: ", rebooted), func(t *testing.T) {
+				inArena(t, 0, c.powers, func(t *testing.T, a *arena) {
+					first, spare := a.seats[0], &seat{fs: vfs.NewMem(), chain: a.seats[0].chain}
+					a.start(0, 1, 2, 3)
+					must.Get(first.Await(t.Context(), 5))
+					check(t, errors.Join(signer.Recover(spare.fs, "signer", nil), signer.Void(spare.fs, "signer", 0)))
+					if a.moveTo(0, spare); !a.decidesWithin(time.Minute, 25, 0, 1, 2, 3) {
+						t.Fatalf("the script has failed: %s", spare.Status().Reason)
+					}
+					a.stop(0, 1, 2, 3)
+					if c.lose(a, first); rebooted {
+						first.boot = boot{}
+					}
+					a.moveTo(0, first)
+					time.Sleep(4 * witnessPatience)
+					if twice := slices.DeleteFunc(slices.Clone(a.twice), func(s signing) bool { return s.validator != 0 }); len(twice) > 0 || first.Newest() > 10 {
+						t.Errorf("it has come to height %d alone, and has signed %d times again", first.Newest(), len(twice))
+					}
+					if reason := first.Status().Reason; !strings.Contains(reason, "'megablock recover-signer --gone ") {
+						t.Errorf("it says: %s", reason)
+					}
+				})
+			})
+		}
+	}
 }
 
 func TestAnUpgradeAfterGoingBackToAnEarlierReleaseIsNoReboot(t *testing.T) {

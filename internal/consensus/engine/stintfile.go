@@ -115,9 +115,3 @@ func (f *stintFile) run(ctx context.Context) error {
 		close(done)
 	}
 }
-
-func (f *stintFile) hasMet(validator int) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return len(f.heard.stints[validator]) > 0
-}

@@ -74,6 +74,11 @@ func (r *Record) Last() (last Position) {
 	return last
 }
 
+// IsUnused reports whether the key has surely never signed.
+func (r *Record) IsUnused() bool {
+	return !r.Lost && r.Last().Height == 0 && r.Abstain == 0 && r.BarredRounds[0] == 0
+}
+
 // Forgot reports whether the record is missing, copied or known to be out of date.
 func (r *Record) Forgot() bool { return r.Lost && !r.Intact }
 
