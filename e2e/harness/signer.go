@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
-	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -16,8 +15,6 @@ import (
 	"syscall"
 	"time"
 
-	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
-	"github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/libs/protoio"
 	"github.com/cometbft/cometbft/privval"
 	cryptopb "github.com/cometbft/cometbft/proto/tendermint/crypto"
@@ -30,6 +27,7 @@ import (
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/consensus/engine"
 	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/testnet/stocksigner"
 )
 
 // Wipe kills validators, and deletes all that they have stored.
@@ -88,25 +86,6 @@ func (b *Books) CheckRecovered(nodes ...*Node) {
 	}
 }
 
-// redialling makes CometBFT's signer dial again when the node hangs up. By itself
-// it does so only after a timeout, and reads a closed connection for ever.
-func redialling(dial privval.SocketDialer) privval.SocketDialer {
-	return func() (net.Conn, error) {
-		conn, err := dial()
-		return Impatient{conn}, err
-	}
-}
-
-type Impatient struct{ net.Conn }
-
-func (c Impatient) Read(b []byte) (int, error) {
-	n, err := c.Conn.Read(b)
-	if err != nil {
-		err = os.ErrDeadlineExceeded
-	}
-	return n, err
-}
-
 // MoveKeyAway gives a validator's consensus key to CometBFT's own remote signer,
 // and returns how to start that.
 func (v *Node) MoveKeyAway(listen string, dial privval.SocketDialer) (start func() (stop func())) {
@@ -114,13 +93,11 @@ func (v *Node) MoveKeyAway(listen string, dial privval.SocketDialer) (start func
 	Check(v.T, err)
 	Check(v.T, os.Remove(v.Home.ConsensusKeyFile()))
 	v.Configure(func(c *config.Config) { c.Signer.Listen = listen })
-	dir := v.T.TempDir()
-	vault := privval.NewFilePV(cmted25519.PrivKey(key), filepath.Join(dir, "key"), filepath.Join(dir, "state"))
+	signer := stocksigner.New(v.Genesis.Hash().String()[:50], key, v.T.TempDir())
 	return func() func() {
-		endpoint := privval.NewSignerDialerEndpoint(log.NewNopLogger(), redialling(dial), privval.SignerDialerEndpointConnRetries(math.MaxInt))
-		server := privval.NewSignerServer(endpoint, v.Genesis.Hash().String()[:50], vault)
-		Check(v.T, server.Start())
-		stop := sync.OnceFunc(func() { Check(v.T, server.Stop()) })
+		end, err := signer.Serve(dial)
+		Check(v.T, err)
+		stop := sync.OnceFunc(func() { Check(v.T, end()) })
 		v.T.Cleanup(stop)
 		return stop
 	}

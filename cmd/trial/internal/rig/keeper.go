@@ -53,6 +53,7 @@ type Keeper struct {
 	cues       map[cue]func() // each starts one spike
 	links      *links
 	stopRelays func() error
+	stopSigner func() error  // nil without a remote signer
 	disk       *machine.Disk // nil unless a fault ever needs it
 	clock      *clock.Clock  // likewise
 
@@ -127,6 +128,9 @@ func (k *Keeper) setUp() (err error) {
 		k.family.env = append(k.family.env, fmt.Sprint("GOMAXPROCS=", k.plan.FollowerThreads))
 	}
 	k.chooseBinaries(c)
+	if err := k.startSigner(c); err != nil {
+		return err
+	}
 	if err := k.plan.Network.WriteHome(k.index, k.home); err != nil {
 		return err
 	}
@@ -295,6 +299,9 @@ func (k *Keeper) Close() (record.Validator, error) {
 	k.family.survey()
 	kill(k.family.all()...)
 	k.http.CloseIdleConnections()
+	if k.stopSigner != nil {
+		errs = append(errs, k.stopSigner())
+	}
 	if k.stopRelays != nil {
 		errs = append(errs, k.stopRelays())
 	}

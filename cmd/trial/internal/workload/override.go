@@ -16,6 +16,7 @@ type Overrides struct {
 	PowerZipf  *float64 `json:"power_zipf,omitempty"`
 	Regions    *int     `json:"regions,omitempty"`
 	RTT        *float64 `json:"rtt_ms,omitempty"`
+	Signer     *Millis  `json:"signer_ms,omitempty"`
 	Cores      *int     `json:"cores,omitempty"`
 	Client     *Client  `json:"client,omitempty"`
 	Shorten    *float64 `json:"shorten,omitempty"` // caps every long phase, and drops its min_heights
@@ -38,6 +39,7 @@ func (w *Workload) Override(o Overrides) (reduced bool, err error) {
 	assign(&w.Followers, o.Followers)
 	assign(&w.Accounts, o.Accounts)
 	assign(&w.Cores, o.Cores)
+	assign(&w.Signer, o.Signer)
 	assign(&w.Client, o.Client)
 	assign(&w.PowerZipf, o.PowerZipf)
 	assign(&w.Network.Regions, o.Regions)
