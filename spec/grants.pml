@@ -3,7 +3,7 @@
  *
  * Two machines run at once. Each restarts as often as the adversary likes, at any tip. They share nothing but a guard that
  * signs only at rising positions: a remote signer, or a record that the other models show to be as good. The validator
- * must not make two first prevotes at one height. The same goes for proposals.
+ * must not make two first prevotes at one height. The same goes for proposals on one parent.
  *
  *   SNAPSHOT  the second machine may begin as a copy of the first one's memory
  */
@@ -43,7 +43,7 @@ hidden byte k;
 #ifdef NO_COUNT
 #define isNew(me, height) true
 #else
-#define isNew(me, height) ((height) > m[me].prevoted) /* voter.hasSaid */
+#define isNew(me, height) ((height) > m[me].prevoted) /* voter.hasPrevoted */
 #endif
 
 /* voter.obtainGrants */

@@ -128,7 +128,7 @@ func (w *world) forgetALockAhead() {
 		if steady := w.auditor.decided + 12; !w.reaches("a steady chain", func() bool { return w.auditor.decided >= steady }) {
 			return
 		}
-		if w.scheduler.rules = unheard; w.await(time.Now().Add(time.Second), isAhead) {
+		if w.scheduler.rules = unheard; w.await(time.Now().Add(time.Second), isAhead) && sleep(w.ctx, 200*ms) && isAhead() {
 			break
 		} else if attempt == 20 {
 			w.fail("the script has failed to reach a lock ahead: %s", w.describe())
@@ -138,7 +138,7 @@ func (w *world) forgetALockAhead() {
 	victim.wipe()
 	victim.forget()
 	precommits.kinds |= 1 << signer.Prevote
-	w.recover(victim, nil)
+	w.recover(victim, b.members)
 	for !victim.record().Recovering || victim.record().Lost { // It must not draw the others on.
 		if !sleep(w.ctx, ms) {
 			return

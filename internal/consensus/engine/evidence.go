@@ -127,16 +127,16 @@ func (e *evidence) save(offence Equivocation) error {
 func (e *evidence) hear(validator int, s signer.Statement) signer.Statement {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if first, heard := e.first(validator, s.Position); heard {
+	if first, heard := e.first(validator, s); heard {
 		return first
 	}
 	e.heard[validator] = appendBounded(e.heard[validator], s, maxHeard)
 	return s
 }
 
-func (e *evidence) first(validator int, at signer.Position) (signer.Statement, bool) {
+func (e *evidence) first(validator int, s signer.Statement) (signer.Statement, bool) {
 	for _, first := range slices.Backward(e.heard[validator]) {
-		if first.Position == at {
+		if first.Competes(s) {
 			return first, true
 		}
 	}
@@ -146,7 +146,7 @@ func (e *evidence) first(validator int, at signer.Position) (signer.Statement, b
 // compareInexact takes a precommit of a verified commit whose time no statement can have. Only its own bytes prove it.
 func (e *evidence) compareInexact(validator int, s signer.Statement, proof Signed) {
 	e.mu.Lock()
-	first, heard := e.first(validator, s.Position)
+	first, heard := e.first(validator, s)
 	e.mu.Unlock()
 	if heard && first.Block != s.Block && e.signed(validator, first) {
 		e.report(validator, s.Position, [2]Signed{e.proof(first), proof})

@@ -6,8 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/types"
+
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/consensus/engine/contract"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
@@ -58,7 +62,10 @@ func TestAHeightTakesItsIntervalAlthoughItsVotesTakeLonger(t *testing.T) {
 
 // A remote signer sees rising positions only, and a precommit must find its parent decided.
 func TestOnlyFirstStatementsAreMadeAheadAndNoFurtherThanTheDepth(t *testing.T) {
-	inFlight(t, 4, func(*arena) {}, func(t *testing.T, a *arena) {
+	var slow atomic.Bool // Repair is much slower.
+	inFlight(t, 4, func(a *arena) {
+		a.withhold = func(_, _ int, s signer.Statement) bool { return slow.Load() && s.Step == signer.Precommit }
+	}, func(t *testing.T, a *arena) {
 		var furthest [signer.Precommit + 1]format.Height
 		a.setOverhear(func(topic mesh.Topic, from int, message []byte) {
 			s, _ := wire.ParseVote(message)
@@ -68,9 +75,7 @@ func TestOnlyFirstStatementsAreMadeAheadAndNoFurtherThanTheDepth(t *testing.T) {
 			furthest[s.Step] = max(furthest[s.Step], s.Height-min(s.Height, a.seats[from].store.height()))
 		})
 		a.failedRounds(0, 10)
-		a.mu.Lock()
-		a.mute = func(_ int, topic mesh.Topic) bool { return topic == wire.VoteTopic } // Repair is much slower.
-		a.mu.Unlock()
+		slow.Store(true)
 		a.failedRounds(0, 10)
 		a.setOverhear(nil)
 		if want := [...]format.Height{contract.Depth, contract.Depth, 1}; furthest != want {
@@ -82,8 +87,8 @@ func TestOnlyFirstStatementsAreMadeAheadAndNoFurtherThanTheDepth(t *testing.T) {
 	})
 }
 
-// Every prevote of one height's round 0 is lost, while the two heights above it get their polkas.
-func TestThePolkaOfAnOrphanDecidesNothing(t *testing.T) {
+// Every prevote of one height's round 0 is lost, while the heights above it are proposed.
+func TestAFailedRoundOrphansBlocksAndCostsNoOther(t *testing.T) {
 	for lost := format.Height(32); lost < 40; lost++ {
 		inFlight(t, 4, func(a *arena) {
 			a.withhold = func(_, _ int, s signer.Statement) bool {
@@ -92,6 +97,14 @@ func TestThePolkaOfAnOrphanDecidesNothing(t *testing.T) {
 		}, func(t *testing.T, a *arena) {
 			e := a.seats[0].Engine
 			must.Get(e.Await(t.Context(), lost-1))
+			var orphan signer.Statement
+			a.mu.Lock()
+			for at, s := range a.signed {
+				if at.Position == (signer.Position{Height: lost + 1}) {
+					orphan = s
+				}
+			}
+			a.mu.Unlock()
 			// Repair would bring them, so all give the round up as if their waits had run out.
 			for i := range a.seats {
 				for other := range a.seats {
@@ -101,12 +114,15 @@ func TestThePolkaOfAnOrphanDecidesNothing(t *testing.T) {
 				}
 			}
 			must.Get(e.Await(t.Context(), lost+contract.Depth))
-			if must.Get(e.Certificate(lost)).Round == 0 || must.Get(e.Certificate(lost+1)).Round == 0 {
+			if must.Get(e.Certificate(lost)).Round == 0 || orphan.Block.IsNil() || must.Get(e.Certificate(lost+1)).Header == orphan.Block.Hash {
 				t.Fatalf("the script has failed: no block above height %d was orphaned", lost)
 			}
 			for height := lost; height <= lost+contract.Depth; height++ {
 				if must.Get(e.Certificate(height)).Parent != must.Get(e.Certificate(height-1)).Header {
 					t.Errorf("height %d stands on a block that was not decided", height)
+				}
+				if round := must.Get(e.Certificate(height)).Round; height > lost && round > 0 {
+					t.Errorf("after height %d, %d rounds have failed at %d", lost, round, height)
 				}
 			}
 			if _, failed := a.pace(0, 20); failed > 0 {
@@ -114,6 +130,38 @@ func TestThePolkaOfAnOrphanDecidesNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Validators that saw the parent's polka too late to lock on it can still make one above. Whoever took that
+// for a valid block would propose it in every round, and refuse all others.
+func TestThePolkaOfAnOrphanDecidesNothing(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		below := must.Get(s.checkProposal([]int{1}, s.propose(0))).held
+		above := s.parentFrom(&below.Header, wire.ToBlockID(below.name), must.Get(format.ParseManifest(below.Txs[0])))
+		m := &format.Manifest{Height: 2, Time: above.time.UnixMilli(), Draw: s.roster().order.Draw(above.manifest, s.keys[1])}
+		m.Root = m.CombinedRoot()
+		orphan := must.Get(hold(s.makeBlock(above, m.Encode(), new(types.Commit), s.roster().addressOf(1))))
+		valid := &wire.Valid{Content: orphan.content}
+		for validator, vote := range s.votes(signer.Position{Height: 2, Step: signer.Prevote}, orphan.name)[1:] {
+			valid.Polka = append(valid.Polka, wire.Vote{Validator: 1 + validator, Statement: vote})
+		}
+		if check(t, accept(s.Engine, wire.Answer{Valid: valid})); !s.inbox.valid(2).is(orphan.name) {
+			t.Fatal("the script has failed: the polka was not taken ahead")
+		}
+		rival := &format.Manifest{Height: 1}
+		rival.Root = rival.CombinedRoot()
+		s.Learn(must.Get(certificate.Parse(certificatetest.Sign(s.genesis, rival, time.Now().UnixMilli(), 1, 2, 3))))
+		s.pass(time.Second)
+		check(t, accept(s.Engine, wire.Answer{Valid: valid}))
+		if s.pass(time.Minute); s.store.height() != 1 || s.inbox.valid(2) != nil {
+			t.Errorf("at height %d it has a valid block of round %d", s.store.height()+1, s.inbox.valid(2).round())
+		}
+		for len(s.said) > 0 {
+			if said := <-s.said; said.Block == orphan.name {
+				t.Errorf("it has signed a %v for the orphan", said.Position)
+			}
+		}
+	})
 }
 
 // The others' granted keys make a polka for a block that this validator refuses. It hears of no precommit.

@@ -3,6 +3,7 @@ package engine
 import (
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"tidewater.example/megablock/format"
@@ -14,9 +15,10 @@ import (
 
 // grants are what one run may make first statements with, and how far it has.
 type grants struct {
-	held               atomic.Pointer[[2]grantedKey] // the last two
-	settled            atomic.Uint64                 // the height of the last position at which it has got a grant, or found that it cannot
-	proposed, prevoted atomic.Uint64                 // the heights of its last
+	held     atomic.Pointer[[2]grantedKey] // the last two
+	settled  atomic.Uint64                 // the height of the last position at which it has got a grant, or found that it cannot
+	prevoted atomic.Uint64                 // the height of its last first prevote
+	proposed []signer.Statement            // its first proposals above the tip; they belong to the session's goroutine
 }
 
 type grantedKey struct {
@@ -66,26 +68,24 @@ func (v *voter) grantFor(height format.Height) *grantedKey {
 	return nil
 }
 
-func (g *grants) last(step signer.Step) *atomic.Uint64 {
-	if step == signer.Propose {
-		return &g.proposed
-	}
-	return &g.prevoted
-}
-
-// hasSaid reports whether this run has made a first statement at a height or above, on whatever parent.
-func (v *voter) hasSaid(height format.Height, step signer.Step) bool {
-	return v.grants.last(step).Load() >= uint64(height)
+// hasPrevoted reports whether this run has made a first prevote at a height or above, on whatever parent.
+func (v *voter) hasPrevoted(height format.Height) bool {
+	return v.grants.prevoted.Load() >= uint64(height)
 }
 
 // sayFirst signs and sends a first statement, and reports whether it might. It waits for no disk or signer.
 func (v *voter) sayFirst(i *intent) bool {
-	said, held := i.Statement, v.grantFor(i.Height)
-	if held == nil || v.hasSaid(i.Height, i.Step) || v.objection(i.Height) != "" {
+	said, held, g := i.Statement, v.grantFor(i.Height), &v.grants
+	if held == nil || v.objection(i.Height) != "" || i.Step == signer.Prevote && v.hasPrevoted(i.Height) {
 		return false
 	}
-	v.grants.last(i.Step).Store(uint64(i.Height))
-	said.Grant = held.grant
+	if said.Grant = held.grant; i.Step == signer.Prevote {
+		g.prevoted.Store(uint64(i.Height))
+	} else if slices.ContainsFunc(g.proposed, said.Competes) {
+		return false
+	} else {
+		g.proposed = append(slices.DeleteFunc(g.proposed, func(s signer.Statement) bool { return s.Height <= v.engine.store.height() }), said)
+	}
 	copy(said.Signature[:], ed25519.Sign(held.key, v.engine.signBytes(said)))
 	return v.send(i, said)
 }

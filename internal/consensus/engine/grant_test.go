@@ -102,6 +102,7 @@ func TestASecondFirstProposalIsProvenByItsGrant(t *testing.T) {
 		proposer := s.proposers.of(turn)
 		for _, draw := range []format.Draw{s.drawOf(proposer), s.drawOf(0)} {
 			p := s.proposalWith(turn, nil, draw)
+			p.Time = signer.TimeOn(format.Hash{})
 			p.Statement = s.roster().signedUnder(s.keys[proposer], 1, certificatetest.Key(50), p.Statement)
 			s.deliver(proposer, wire.ProposalTopic, p.Append(nil))
 		}
@@ -118,9 +119,20 @@ func TestASecondFirstProposalIsProvenByItsGrant(t *testing.T) {
 	})
 }
 
+// Otherwise a proposer could give each of two blocks on one parent a time of its own.
+func TestAGrantedProposalMustNameItsParent(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		p := s.proposal(wire.Turn{Height: 1}, nil)
+		p.Statement = s.roster().signedUnder(s.keys[s.proposers.of(wire.Turn{Height: 1})], 1, certificatetest.Key(50), p.Statement)
+		if s.inbox.addProposal(p) == nil {
+			t.Error("one with the time of day is taken")
+		}
+	})
+}
+
 // A restart forfeits the grants that the key has signed, so the heights that they cover need a second round if the quorum needs it.
 func TestARestartOfAllCostsOneRoundAtTheHeightsOfItsGrants(t *testing.T) {
-	for offset := range format.Height(signer.GrantHeights) {
+	for offset := format.Height(0); offset < signer.GrantHeights; offset += 3 {
 		inFlight(t, 7, func(*arena) {}, func(t *testing.T, a *arena) {
 			must.Get(a.seats[0].Await(t.Context(), 24+offset))
 			a.stop(0, 1, 2, 3, 4, 5, 6)

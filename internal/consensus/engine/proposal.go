@@ -56,7 +56,7 @@ func (s *session) lead(depth int) (due time.Time) {
 		if depth > 0 && s.state.Round == 0 {
 			s.pass(f, turn)
 		}
-	case !may, turn.Round == 0 && s.voter.hasSaid(turn.Height, signer.Propose):
+	case !may:
 		s.pass(f, turn)
 	case valid != nil:
 		s.propose(f, turn, valid.held, valid.Polka)
@@ -121,7 +121,7 @@ func (s *session) propose(f *flight, turn wire.Turn, block *heldBlock, polka wir
 	}
 	if !i.IsFirst() {
 		s.voter.intend(i)
-	} else if !s.voter.sayFirst(i) {
+	} else if i.Time = signer.TimeOn(f.parent.hash()); !s.voter.sayFirst(i) {
 		s.pass(f, turn)
 	}
 }

@@ -55,6 +55,18 @@ func (s *shelf) settle(below format.Hash) {
 	maps.DeleteFunc(s.proposals, func(_ int, p *proposal) bool { return !s.fits(p.held) })
 }
 
+// addFirst keeps an author's last two first proposals, and returns one that competes with p. An honest author's are on different parents.
+func (s *shelf) addFirst(p *proposal) (rival *proposal) {
+	own := slices.DeleteFunc(slices.Clone(s.firsts), func(other *proposal) bool { return other.author != p.author })
+	if !slices.ContainsFunc(own, func(other *proposal) bool { return other.Block == p.Block }) {
+		s.firsts = append(slices.DeleteFunc(s.firsts, func(other *proposal) bool { return len(own) > 1 && other == own[0] }), p)
+	}
+	if i := slices.IndexFunc(own, func(other *proposal) bool { return other.Competes(p.Statement) }); i >= 0 {
+		return own[i]
+	}
+	return nil
+}
+
 // held returns a block's content, or nil.
 func (s *shelf) held(name signer.Block) *heldBlock {
 	if s.locked != nil && s.locked.name == name {

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
@@ -40,6 +41,15 @@ func Granting(at Position, key format.Address) Statement {
 
 // IsGranting reports whether s has the form of what [Granting] returns. It is then no proposal.
 func (s Statement) IsGranting() bool { return s.Step == Propose && s.Block.PartsHash == grantMark }
+
+// TimeOn returns the time of a granted proposal, which names the header of its block's parent. An orphaned block must be
+// proposed anew on another parent, and by this the two statements alone show whether that is what has happened.
+func TimeOn(parent format.Hash) int64 { return int64(binary.BigEndian.Uint64(parent[:]) >> 1) }
+
+// Competes reports whether a validator may make only one of two statements.
+func (s Statement) Competes(other Statement) bool {
+	return s.Position == other.Position && (s.Step != Propose || s.Grant == "" || other.Grant == "" || s.Time == other.Time)
+}
 
 // GrantOf returns the grant that a signed [Granting] makes.
 func GrantOf(said Statement) Grant { return Grant(append(said.Block.Hash[:], said.Signature[:]...)) }
