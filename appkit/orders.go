@@ -86,6 +86,9 @@ func heed(l *Leg, _ struct{}) error {
 			l.policies.stale = true
 			o.apply(l)
 		}
+		if o.subject == subjectFrozen && o.on && l.frozen != nil {
+			l.frozen(l, o.asset, o.account)
+		}
 	}
 	return nil
 }

@@ -1,6 +1,8 @@
 package apps_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"tidewater.example/megablock/appkit"
@@ -43,4 +45,27 @@ func TestAnotherApplicationControlsOnlyItsOwnAssets(t *testing.T) {
 		bob: deposits mint; ledger deposit @carol deposits-TD all => barred at 0
 		erin: deposits warrant deposits-TD; ledger seize @bob USD 1; ledger deposit @erin USD all; deposits heed => no_warrant at 1
 		erin: deposits warrant deposits-TD; ledger seize @bob deposits-TD 100; ledger deposit @erin deposits-TD all; deposits heed`)
+}
+
+// Whatever a holder has done, it must not be able to make its own freeze fail.
+func TestProvidersToTheMostPoolsCanBeFrozen(t *testing.T) {
+	const most = 64
+	var script strings.Builder
+	name := func(i int) string { return fmt.Sprintf("%s%02d", strings.Repeat("X", 30), i) }
+	providers := []string{"bob", "carol", "dave"}
+	for i := range most + 1 {
+		fmt.Fprintf(&script, "alice: ledger create %s @alice; exchange create %[1]s %s 30\n", name(i), name(99))
+		if i == 0 {
+			fmt.Fprintf(&script, "alice: ledger create %s @alice\n", name(99))
+		}
+		for _, who := range providers {
+			for _, asset := range []string{name(i), name(99)} {
+				fmt.Fprintf(&script, "alice: ledger issue @alice %s 1000000000000000; ledger withdraw %[1]s 1000000000000000; exchange deposit @%s %[1]s all\n", asset, who)
+			}
+			fmt.Fprintf(&script, "%s: exchange add %d 1000000000000000 1000000000000000 1000000000000000%s\n", who, 6+i, map[bool]string{true: " => limit"}[i == most])
+		}
+	}
+	fmt.Fprintf(&script, "alice: ledger freeze %s @bob; ledger freeze %[1]s @carol; ledger freeze %[1]s @dave; exchange heed; ledger heed\n", name(99))
+	fmt.Fprintf(&script, "read exchange holding @dave %s => %d\nread exchange pool 69 => %s %[1]s 30 0 0 0\n", name(99), (most+1)*1000000000000000, name(63))
+	start(t).Play(t, script.String())
 }

@@ -39,6 +39,7 @@ function heed() {
     const [record, at] = { paused: [policy, 0], restricted: [policy, 1], frozen: [standing, 0], allowed: [standing, 1] }[subject];
     record[at] = String(on);
     put(["issuer_standing", asset, account], standing.includes("true") ? standing : null);
+    if (leg.app === "exchange" && subject === "frozen" && on) withdrawFrozen(asset, account);
   }
   if (leg.app === "ledger") leg.orders = [];
 }
@@ -83,10 +84,15 @@ function exchange(p, asset, n) {
   if (leg.sender) moves(pool[1 - side], leg.sender); // A query has none.
   return [pool[1 - side], out];
 }
-function redeem(owner, p, s, least) {
+function redeem(owner, p, s, least, tell = returns) {
   const pool = find("pool", p); positive(s); debit(acct(owner), 4 + Number(p), s);
-  for (const k of [0, 1]) { const out = (s * pool[3 + k]) / pool[5]; must(out >= least[k], "limit"); pool[3 + k] -= out; add(acct(owner), known(pool[k]), out); returns(pool[k], out); }
+  for (const k of [0, 1]) { const out = (s * pool[3 + k]) / pool[5]; must(out >= least[k], "limit"); pool[3 + k] -= out; add(acct(owner), known(pool[k]), out); tell(pool[k], out); }
   pool[5] -= s;
+}
+function withdrawFrozen(asset, owner) {
+  const left = [0n, 1n, 2n, 3n, 4n, 5n].filter((p) => get("account", owner)?.[4 + Number(p)] && get("pool", p).includes(asset));
+  for (const p of left) redeem(owner, p, acct(owner)[4 + Number(p)], [0n, 0n], () => {});
+  if (left.length > 0) emit("unwound", owner, asset, BigInt(left.length));
 }
 const atLeast = (least, [asset, out]) => (must(out >= least && out >= 1n, "limit"), returns(asset, out), [asset, out]);
 const keep = (asset, out) => add(me(), known(asset), out);

@@ -13,7 +13,7 @@ import (
 
 // App is the exchange.
 var App = appkit.App{
-	Name: "exchange", Version: "4", Rules: openRules, KitRules: 2, PolicyRules: openRules, Genesis: genesis, Room: rule.RoomForAccounts,
+	Name: "exchange", Version: "4", Rules: openRules, KitRules: 2, PolicyRules: openRules, Frozen: withdrawFrozen, Genesis: genesis, Room: rule.RoomForAccounts,
 	Run: appkit.Methods{
 		"trade":   appkit.Returning(trade),
 		"swap":    appkit.Returning(swap),
@@ -28,7 +28,7 @@ var App = appkit.App{
 		"unwind":  appkit.Since(openRules, appkit.Returning(unwind)),
 	}.Run,
 	Query:  appkit.Queries{"quote": appkit.Answer(quote)}.Run,
-	Schema: appkit.Schema{accounts, pools, appkit.DeclaredSince(openRules, appkit.Schema{holdings, stakes, created}), rule.Took},
+	Schema: appkit.Schema{accounts, pools, appkit.DeclaredSince(openRules, appkit.Schema{holdings, stakes, staked, created, unwound}), rule.Took},
 }
 
 // openRules are the first under which the exchange takes any asset, and anyone can create a pool.
@@ -190,7 +190,9 @@ func add(leg *appkit.Leg, a stake) (sums [2]asset.Sum, _ error) {
 		sums[side] = asset.Sum{Asset: p.assets[side], Amount: cost}
 	}
 	rule.Credit(&p.shares, a.shares)
-	_ = provider.changeShares(a.pool, change{amount: a.shares}) // only a debit can fail
+	if err := provider.changeShares(a.pool, change{amount: a.shares}); err != nil {
+		return sums, err
+	}
 	pools.Set(leg, a.pool, p)
 	provider.save()
 	return sums, nil

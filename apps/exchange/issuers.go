@@ -47,3 +47,32 @@ func unwind(leg *appkit.Leg, a struct {
 	}
 	return w.redeem(p, stake{pool: a.pool, shares: shares})
 }
+
+type withdrawal struct {
+	owner appkit.Address
+	asset string
+	pools uint64 // how many
+}
+
+var unwound = appkit.NewEvent[withdrawal]("unwound")
+
+// withdrawFrozen takes a frozen account out of every pool of that asset, where a friend could otherwise buy its share out.
+// It adds no record, since whoever has paid into a pool has a balance of both its sides.
+func withdrawFrozen(leg *appkit.Leg, name string, owner appkit.Address) {
+	w, left := wallet{leg: leg, owner: owner}, withdrawal{owner: owner, asset: name}
+	var ids []uint64
+	for id, shares := range w.open().shares {
+		if shares > 0 {
+			ids = append(ids, uint64(id))
+		}
+	}
+	for _, id := range append(ids, staked.Get(leg, owner).pools...) {
+		if p := pools.Get(leg, id); slices.Contains(p.assets[:], name) {
+			_, _ = w.redeem(p, stake{pool: id, shares: w.shares(id)}) // It has them, and asks for no least.
+			left.pools++
+		}
+	}
+	if left.pools > 0 {
+		unwound.Emit(leg, left)
+	}
+}

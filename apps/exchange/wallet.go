@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"slices"
+
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/apps/internal/asset"
 	"tidewater.example/megablock/apps/internal/rule"
@@ -28,12 +30,18 @@ type (
 	provision struct {
 		shares uint64 `decimals:"6"`
 	}
+	// A portfolio lists the created pools of which an account has shares.
+	portfolio struct{ pools []uint64 }
 )
+
+// maxStakes bounds a portfolio, and so the work of a freeze.
+const maxStakes = 64
 
 var (
 	accounts = appkit.NewTable[appkit.Address, account]("account")
 	holdings = appkit.NewTable[holder, balance]("holding")
 	stakes   = appkit.NewTable[provider, provision]("stake")
+	staked   = appkit.NewTable[appkit.Address, portfolio]("staked")
 )
 
 // checkAsset rejects what the exchange cannot hold. The node knows who issues an asset, so any name will do.
@@ -124,8 +132,30 @@ func (w *wallet) changeShares(pool uint64, c change) error {
 	if pool < uint64(Pools) {
 		return c.apply(&w.open().shares[pool])
 	}
-	shares := w.shares(pool)
-	err := c.apply(&shares)
-	stakes.Set(w.leg, provider{w.owner, pool}, provision{shares})
-	return err
+	before := w.shares(pool)
+	shares := before
+	if err := c.apply(&shares); err != nil {
+		return err
+	}
+	if shares > 0 {
+		stakes.Set(w.leg, provider{w.owner, pool}, provision{shares})
+	} else {
+		stakes.Delete(w.leg, provider{w.owner, pool})
+	}
+	if before > 0 && shares > 0 {
+		return nil
+	}
+	list := slices.DeleteFunc(staked.Get(w.leg, w.owner).pools, func(p uint64) bool { return p == pool })
+	if shares > 0 {
+		list = append(list, pool)
+	}
+	switch {
+	case len(list) > maxStakes:
+		return appkit.Reject(rule.Limit, "an account has shares of at most %d created pools", maxStakes)
+	case len(list) == 0:
+		staked.Delete(w.leg, w.owner)
+	default:
+		staked.Set(w.leg, w.owner, portfolio{list})
+	}
+	return nil
 }

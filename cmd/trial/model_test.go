@@ -39,11 +39,14 @@ func TestTheModelAgreesWithTheApplications(t *testing.T) {
 			if phase := transactions / 4; seed == 0 && i%phase == 0 { // Later rules meet what earlier ones have left.
 				d.setRules(min(uint64(2+i/phase), model.NewestRules))
 			}
+			if i%(transactions/4) == transactions/8 {
+				d.createAndFreeze(t, pick(d, "JPY", "JPY", "ledger-XAU"))
+			}
 			if d.IntN(10) == 0 {
 				d.wait(pick(d, time.Second, time.Minute, time.Hour))
 			}
 			if d.IntN(100) == 0 {
-				d.run(t, pick(d, people[0], people[0], people[0], people[1]), d.orders()...)
+				d.run(t, pick(d, people[0], people[0], people[0], people[1], people[2]), d.orders()...)
 			}
 			d.run(t, pick(d, people[0], people[0], people[1], people[1], people[2]), d.transaction()...)
 		}
@@ -165,6 +168,32 @@ func (d *duel) seizeEverywhere(t *testing.T) {
 	}
 }
 
+// createAndFreeze has Carol issue a currency, which gets pools with two providers and a pledge. She then freezes both at once.
+func (d *duel) createAndFreeze(t *testing.T, name string) {
+	leg, n, asset, all := modeltest.Leg, format.Uint, format.Text(name), format.Text("all")
+	alice, bob, carol := d.real.Address("alice").Value(), d.real.Address("bob").Value(), d.real.Address("carol").Value()
+	heed := []format.Leg{leg("exchange", "heed"), leg("escrow", "heed"), leg("ledger", "heed")}
+	d.run(t, "alice", leg("ledger", "create", asset, carol))
+	for _, other := range []string{"USD", "EUR"} {
+		count, _ := format.ParseValues(d.real.Get("exchange", format.EncodeCall("created")))
+		id := n(6 + append(count, n(0))[0].Uint)
+		d.run(t, "bob", leg("exchange", "create", asset, format.Text(other), n(30)))
+		for i, who := range people[:2] {
+			own := d.real.Address(who).Value()
+			d.run(t, "carol", leg("ledger", "issue", own, asset, n(1e11)))
+			d.run(t, who, leg("ledger", "withdraw", asset, n(1e10)), leg("exchange", "deposit", own, asset, all), leg("exchange", "add", id, n(1e6), n(1e6+uint64(i)*1e9), n(7e5+uint64(i)*1e9)))
+			d.run(t, who, leg("exchange", "trade", id, asset, n(33_333), n(0)))
+		}
+		if other == "USD" {
+			d.run(t, "bob", leg("ledger", "withdraw", asset, n(9999)), leg("exchange", "route", id, n(0), asset, all, n(0)), leg("ledger", "deposit", bob, format.Text("EUR"), all))
+			d.run(t, "carol", append([]format.Leg{leg("ledger", "freeze", asset, pick(d, alice, bob)), leg("ledger", "freeze", asset, pick(d, alice, bob))}, heed...)...)
+			d.run(t, "carol", append([]format.Leg{leg("ledger", "unfreeze", asset, alice), leg("ledger", "unfreeze", asset, bob)}, heed...)...)
+		}
+	}
+	d.run(t, "bob", leg("ledger", "withdraw", asset, n(7)), leg("escrow", "pledge", alice, n(901), alice, alice, asset, all))
+	d.run(t, "carol", leg("ledger", "warrant", asset), leg("escrow", "seize", alice, n(901), asset), leg("exchange", "seize", bob, asset, n(5)), leg("ledger", "deposit", carol, asset, all), leg("ledger", "heed"))
+}
+
 // setRules gives some rules to each application that has them.
 func (d *duel) setRules(rules uint64) {
 	for _, app := range apps.All() {
@@ -267,7 +296,7 @@ func (d *duel) value(word string) format.Value {
 	case word[0] == '#':
 		return format.Bytes(bytes.Repeat([]byte{byte(amount)}, pick(d, 32, 32, 32, 31)))
 	case strings.Contains(word, "asset"):
-		return format.Text(pick(d, "USD", "USD", "USD", "USD", "USD", "EUR", "EUR", "GBP", "CHF", "JPY"))
+		return format.Text(pick(d, "USD", "USD", "USD", "USD", "USD", "EUR", "EUR", "GBP", "CHF", "JPY", "JPY", "ledger-XAU", "SEK"))
 	case word == "name":
 		return format.Text(pick(d, "name-1", "name-01", "name-1024", "Bad", "", strings.Repeat("x", 33), fmt.Sprint("n", d.IntN(3)), fmt.Sprint("n", d.IntN(50))))
 	case word == "portion" && d.IntN(4) > 0:
@@ -277,10 +306,12 @@ func (d *duel) value(word string) format.Value {
 			d.id = pick(d, 0, d.Uint64N(20), d.Uint64N(20), 1023, 1024+d.Uint64N(40))
 		}
 		amount = d.id
+	case word == "fee":
+		amount = pick(d, 0, 30, 1000, amount)
 	case word == "round":
 		amount = d.Uint64N(3)
 	case word == "p", word == "q", word == "choice":
-		amount = d.Uint64N(7)
+		amount = pick(d, d.Uint64N(7), d.Uint64N(7), d.Uint64N(7), 6+d.Uint64N(12))
 	case word == "tip", word == "least", word == "low":
 		amount = pick(d, 0, 0, 0, amount)
 	case word == "most", word == "high":

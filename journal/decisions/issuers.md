@@ -34,7 +34,20 @@ A leg that is barred is rejected only once its method has succeeded. So `Give` n
 A frozen holder could borrow euros against its dollars and walk away, so drawing on a market moves the collateral. It could release an escrow to an accomplice, so collecting moves the payer's money. A route through a paused asset moves that too.
 A frozen borrower cannot be liquidated in that asset, except under the issuer's warrant.
 
-Others may still trade against a pool in which a frozen holder has shares. The exchange could unwind those when it heeds the freeze, but a holder with shares of enough pools would then make that leg too costly to run.
+## A frozen provider
+
+At first a freeze held only a provider's shares, and a tester had a friend buy the asset out of the pool before the issuer could seize it.
+
+| Option | Why not |
+|---|---|
+| Stop a pool while it has a frozen provider | One share of a frozen account would stop everybody's market. |
+| Value the shares as of the freeze, once they are next used | The pool must stop trading that part at once, so the freeze has to find the pools anyway. |
+| **Unwind the account from every pool with the asset, as the exchange heeds the freeze** | Chosen. |
+
+We had rejected that because a holder with shares of enough pools could make the leg too costly to run, and so undo its own freeze everywhere. An account may now provide to 64 created pools, which one record lists.
+The leg adds no record and emits one event, so neither the price of growth nor the limit on outputs can stop it. An account that is unfrozen must join its pools again.
+
+A supplier to a lending market needs none of this. Others can borrow its asset, but its claim stays in that asset, and cannot be turned into another.
 
 ## New currencies
 

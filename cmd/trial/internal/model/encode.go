@@ -13,7 +13,7 @@ type added uint64
 // arrays of numbers opened up.
 func fields(v reflect.Value, list []any) []any {
 	switch field := v.Addr().Interface().(type) {
-	case *uint64, *added, *string, *blob, *format.Address, *format.Hash:
+	case *uint64, *added, *[]uint64, *string, *blob, *format.Address, *format.Hash:
 		return append(list, field)
 	}
 	if v.Kind() == reflect.Array {
@@ -36,6 +36,11 @@ func encode[T any](record T) (values format.Values) {
 		case *added:
 			if *field != 0 {
 				values = append(values, format.Uint(uint64(*field)))
+			}
+		case *[]uint64: // No key has a list, nor any record with money, so none is decoded.
+			values = append(values, format.Uint(uint64(len(*field))))
+			for _, n := range *field {
+				values = append(values, format.Uint(n))
 			}
 		case *string:
 			values = append(values, format.Text(*field))

@@ -20,11 +20,9 @@ type pool struct {
 	Shares  uint64
 }
 
-func (p pool) asset(side int) int { return slices.Index(Assets[:], p.Asset[side]) }
-
 func (p pool) worth() (worth Amounts) {
 	for side, reserve := range p.Reserve {
-		if asset := p.asset(side); asset >= 0 {
+		if asset := slices.Index(Assets[:], p.Asset[side]); asset >= 0 {
 			worth[asset] += reserve
 		}
 	}
@@ -35,7 +33,23 @@ type exchange struct {
 	leg      *leg
 	accounts *table[format.Address, trader]
 	pools    *table[uint64, pool]
+	// These are of the assets and pools that were created.
+	holdings holdings
+	stakes   *table[stakeID, quantity]
+	staked   *table[format.Address, portfolio]
 }
+
+type (
+	stakeID struct {
+		Account format.Address
+		Pool    uint64
+	}
+	portfolio struct{ Pools []uint64 }
+)
+
+const maxStakes = 64
+
+func (x exchange) asset(p pool, side int) int { return x.leg.app.model.assetOf(p.Asset[side]) }
 
 func foundExchange(app *application) {
 	funding := app.model.funding()
@@ -53,27 +67,30 @@ func foundExchange(app *application) {
 		leg: &app.model.leg,
 		accounts: newAccounts(app, trader{each(funding), [pools]uint64{stake, stake, stake, stake, stake, stake}},
 			func(t trader) Amounts { return t.Balance }),
-		pools: newTable(app, "pool", func(p uint64) (pool, bool) { return first[p%pools], p < pools }, pool.worth),
+		pools:    newTable(app, "pool", func(p uint64) (pool, bool) { return first[p%pools], p < pools }, pool.worth),
+		holdings: newHoldings(app), stakes: newTable(app, "stake", absent[stakeID, quantity], nil), staked: newTable(app, "staked", absent[format.Address, portfolio], nil),
 	}
+	created := newTable(app, "created", absent[struct{}, uint64], nil)
+	app.frozen = x.withdrawFrozen
 
 	app.on("trade p asset amount least", func(l *leg) {
-		amount, asset := l.positive(2), l.traded(1, "funds")
+		amount, asset := l.positive(2), l.traded(1)
 		x.charge(l.sender, asset, amount)
 		asset, out := x.exchange(l.uint(0), asset, amount)
 		x.credit(l.sender, asset, l.returnsSum(asset, atLeast(out, l.uint(3))))
 	})
 	app.on("swap p asset portion least", func(l *leg) {
-		asset := l.traded(1, "purse")
+		asset := l.traded(1)
 		asset, out := x.exchange(l.uint(0), asset, l.portion(2, asset))
 		l.give(asset, l.returnsSum(asset, atLeast(out, l.uint(3))))
 	})
 	app.on("sell p asset portion least", func(l *leg) {
-		asset := l.traded(1, "purse")
+		asset := l.traded(1)
 		asset, out := x.exchange(l.uint(0), asset, l.portion(2, asset))
 		x.credit(l.sender, asset, l.returnsSum(asset, atLeast(out, l.uint(3))))
 	})
 	app.on("route p q asset portion least", func(l *leg) {
-		asset := l.traded(2, "purse")
+		asset := l.traded(2)
 		asset, out := x.exchange(l.uint(0), asset, l.portion(3, asset))
 		asset, out = x.exchange(l.uint(1), asset, out)
 		l.give(asset, l.returnsSum(asset, atLeast(out, l.uint(4))))
@@ -81,59 +98,114 @@ func foundExchange(app *application) {
 	app.on("add p shares most0 most1", x.add)
 	app.on("remove p shares least0 least1", x.remove)
 	app.on("deposit @to asset portion", func(l *leg) {
-		asset := l.traded(1, "purse")
+		asset := l.traded(1)
 		x.credit(l.address(0), asset, l.portion(2, asset))
 	})
 	app.on("payout asset amount", func(l *leg) {
-		amount, asset := l.positive(1), l.traded(0, "funds")
+		amount, asset := l.positive(1), l.traded(0)
 		x.charge(l.sender, asset, amount)
 		l.give(asset, amount)
 	})
 	app.onIssuers("seize @from asset amount", func(l *leg) {
-		amount, asset := l.positive(2), l.traded(1, "no_warrant")
+		amount, asset := l.positive(2), l.traded(1)
 		l.seize(l.address(0), asset, amount)
 		x.charge(l.address(0), asset, amount)
 	})
 	app.onIssuers("unwind @owner p asset", func(l *leg) {
 		asset, p := l.warranted(2), x.pools.find(l.uint(1))
-		shares := x.accounts.get(l.address(0)).Shares[l.uint(1)]
-		require(slices.Contains(p.Asset[:], Assets[asset]) && shares > 0, "funds")
-		x.redeem(l, l.address(0), l.uint(1), shares, [2]uint64{})
+		shares := x.shares(l.address(0), l.uint(1))
+		require(slices.Contains(p.Asset[:], l.nameOf(asset)) && shares > 0, "funds")
+		x.returnsBoth(l, p, x.redeem(l.address(0), l.uint(1), shares, [2]uint64{}))
+	})
+	app.onIssuers("create asset0 asset1 fee", func(l *leg) {
+		first, second, count := l.traded(0), l.traded(1), created.get(struct{}{})
+		require(first != second && l.uint(2) <= 1000, "invalid")
+		created.set(struct{}{}, count+1)
+		x.pools.set(l.returns(pools+count), pool{Asset: [2]string{l.nameOf(first), l.nameOf(second)}, Fee: l.uint(2)})
 	})
 }
 
-// traded is the exchange's "known asset". From rules 3 on that is any name. No workload
-// creates an asset, so nobody holds another, and each method ends in a rejection with the given code.
-func (l *leg) traded(i int, code string) int {
-	require(!l.app.has(policyRules) || !format.ValidName(l.text(i)) || slices.Contains(Assets[:], l.text(i)), code)
+// traded is the exchange's "known asset". From rules 3 on that is any name.
+func (l *leg) traded(i int) int {
+	if l.app.has(policyRules) && format.ValidName(l.text(i)) {
+		return l.app.model.assetOf(l.text(i))
+	}
 	return l.asset(i)
 }
 
+func (x exchange) change(owner format.Address, asset int, by func(*uint64, uint64), amount uint64) {
+	account := x.accounts.get(owner)
+	if x.holdings.change(x.leg, owner, &account.Balance, asset, by, amount); isCurrency(asset) {
+		x.accounts.set(owner, account)
+	}
+}
+
 func (x exchange) credit(to format.Address, asset int, amount uint64) {
-	account := x.accounts.get(to)
-	raise(&account.Balance[asset], amount)
+	x.change(to, asset, raise, amount)
 	x.leg.moves(asset, to)
-	x.accounts.set(to, account)
 }
 
 func (x exchange) charge(from format.Address, asset int, amount uint64) {
-	account := x.accounts.get(from)
-	debit(&account.Balance[asset], amount)
+	x.change(from, asset, debit, amount)
 	x.leg.moves(asset, from)
-	x.accounts.set(from, account)
+}
+
+func (x exchange) shares(owner format.Address, id uint64) uint64 {
+	if id < pools {
+		return x.accounts.get(owner).Shares[id]
+	}
+	return x.stakes.get(stakeID{owner, id}).Amount
+}
+
+func (x exchange) changeShares(owner format.Address, id uint64, by func(*uint64, uint64), amount uint64) {
+	if account := x.accounts.get(owner); id < pools {
+		by(&account.Shares[id], amount)
+		x.accounts.set(owner, account)
+		return
+	}
+	shares, list := x.shares(owner, id), slices.Clone(x.staked.get(owner).Pools)
+	if shares == 0 {
+		list = append(list, id)
+	}
+	if by(&shares, amount); shares > 0 {
+		x.stakes.set(stakeID{owner, id}, quantity{shares})
+	} else {
+		x.stakes.delete(stakeID{owner, id})
+		list = slices.DeleteFunc(list, func(p uint64) bool { return p == id })
+	}
+	if require(len(list) <= maxStakes, "limit"); len(list) > 0 {
+		x.staked.set(owner, portfolio{list})
+	} else {
+		x.staked.delete(owner)
+	}
+}
+
+func (x exchange) withdrawFrozen(l *leg, asset int, owner format.Address) {
+	var count uint64
+	for _, id := range append([]uint64{0, 1, 2, 3, 4, 5}, x.staked.get(owner).Pools...) {
+		if p, shares := x.pools.get(id), x.shares(owner, id); shares > 0 && slices.Contains(p.Asset[:], l.nameOf(asset)) {
+			x.redeem(owner, id, shares, [2]uint64{})
+			count++
+		}
+	}
+	if count > 0 {
+		l.emit("unwound", owner.Value(), format.Text(l.nameOf(asset)), format.Uint(count))
+	}
 }
 
 func (x exchange) exchange(id uint64, asset int, in uint64) (other int, out uint64) {
 	p := x.pools.find(id)
-	side := slices.Index(p.Asset[:], Assets[asset])
+	side := slices.Index(p.Asset[:], x.leg.nameOf(asset))
 	require(side >= 0, "invalid")
+	require(p.Shares > 0, "limit")
 	net := floor(in, 10000-p.Fee, 10000)
 	out = floor(net, p.Reserve[1-side], add(p.Reserve[side], net))
 	raise(&p.Reserve[side], in)
 	lower(&p.Reserve[1-side], out)
 	x.pools.set(id, p)
-	x.leg.moves(p.asset(1-side), x.leg.sender)
-	return p.asset(1 - side), out
+	other = x.asset(p, 1-side)
+	x.leg.moves(other, x.leg.sender)
+	return other, out
 }
 
 func atLeast(out, least uint64) uint64 {
@@ -143,39 +215,45 @@ func atLeast(out, least uint64) uint64 {
 
 func (x exchange) add(l *leg) {
 	id := l.uint(0)
-	p, shares, account := x.pools.find(id), l.positive(1), x.accounts.get(l.sender)
-	for side := range p.Reserve {
-		cost := ceil(shares, p.Reserve[side], p.Shares)
-		require(cost <= l.uint(2+side), "limit")
-		debit(&account.Balance[p.asset(side)], cost)
-		raise(&p.Reserve[side], cost)
-		l.moves(p.asset(side), l.sender)
-		l.returnsSum(p.asset(side), cost)
+	p, shares, costs := x.pools.find(id), l.positive(1), [2]uint64{l.uint(2), l.uint(3)}
+	require(p.Shares > 0 || costs[0] == shares && costs[1] > 0, "invalid")
+	for side, most := range costs {
+		if p.Shares > 0 {
+			costs[side] = ceil(shares, p.Reserve[side], p.Shares)
+		}
+		require(costs[side] <= most, "limit")
+		x.charge(l.sender, x.asset(p, side), costs[side])
+		raise(&p.Reserve[side], costs[side])
 	}
 	raise(&p.Shares, shares)
-	raise(&account.Shares[id], shares)
+	x.changeShares(l.sender, id, raise, shares)
 	x.pools.set(id, p)
-	x.accounts.set(l.sender, account)
+	x.returnsBoth(l, p, costs)
 }
 
 func (x exchange) remove(l *leg) {
 	p := x.pools.find(l.uint(0))
-	l.moves(p.asset(0), l.sender)
-	l.moves(p.asset(1), l.sender)
-	x.redeem(l, l.sender, l.uint(0), l.positive(1), [2]uint64{l.uint(2), l.uint(3)})
+	l.moves(x.asset(p, 0), l.sender)
+	l.moves(x.asset(p, 1), l.sender)
+	x.returnsBoth(l, p, x.redeem(l.sender, l.uint(0), l.positive(1), [2]uint64{l.uint(2), l.uint(3)}))
 }
 
-func (x exchange) redeem(l *leg, owner format.Address, id, shares uint64, least [2]uint64) {
-	p, account := x.pools.find(id), x.accounts.get(owner)
-	debit(&account.Shares[id], shares)
+func (x exchange) returnsBoth(l *leg, p pool, amounts [2]uint64) {
+	for side, amount := range amounts {
+		l.returnsSum(x.asset(p, side), amount)
+	}
+}
+
+func (x exchange) redeem(owner format.Address, id, shares uint64, least [2]uint64) (out [2]uint64) {
+	p := x.pools.find(id)
+	x.changeShares(owner, id, debit, shares)
 	for side := range p.Reserve {
-		out := floor(shares, p.Reserve[side], p.Shares)
-		require(out >= least[side], "limit")
-		lower(&p.Reserve[side], out)
-		raise(&account.Balance[p.asset(side)], out)
-		l.returnsSum(p.asset(side), out)
+		out[side] = floor(shares, p.Reserve[side], p.Shares)
+		require(out[side] >= least[side], "limit")
+		lower(&p.Reserve[side], out[side])
+		x.change(owner, x.asset(p, side), raise, out[side])
 	}
 	lower(&p.Shares, shares)
 	x.pools.set(id, p)
-	x.accounts.set(owner, account)
+	return out
 }

@@ -48,7 +48,45 @@ func dollars(amount uint64) Amounts { return Amounts{usd: amount} }
 // A Purse holds coins, and the only obligations there are: flash loans, and the issuer's orders.
 type Purse struct {
 	Coins, Loans Amounts
-	orders       []order // which are replaced, and never changed
+	// These are replaced, and never changed.
+	created []format.Coin // of the assets beyond the four
+	orders  []order
+}
+
+// An asset is an index in [Assets], or beyond those in the model's other names.
+func (m *Model) assetOf(name string) int {
+	if a := slices.Index(Assets[:], name); a >= 0 {
+		return a
+	}
+	if _, known := m.places[name]; !known {
+		name = strings.Clone(name)
+		m.places[name], m.others = len(Assets)+len(m.others), append(m.others, name)
+	}
+	return m.places[name]
+}
+
+func isCurrency(asset int) bool { return asset < len(Assets) }
+
+func (l *leg) nameOf(asset int) string {
+	if isCurrency(asset) {
+		return Assets[asset]
+	}
+	return l.app.model.others[asset-len(Assets)]
+}
+
+func (l *leg) inPurse(asset int) uint64 {
+	if isCurrency(asset) {
+		return l.purse.Coins[asset]
+	}
+	return format.Purse{Coins: l.purse.created}.Amount(l.nameOf(asset))
+}
+
+func (l *leg) setInPurse(asset int, n uint64) {
+	if isCurrency(asset) {
+		l.purse.Coins[asset] = n
+		return
+	}
+	l.purse.created = format.Purse{Coins: l.purse.created}.WithAmount(l.nameOf(asset), n).Coins
 }
 
 func (p Purse) obligations() int {
@@ -62,7 +100,10 @@ func (p Purse) obligations() int {
 // Matches reports whether a real purse holds the same coins and as many obligations.
 // An obligation's terms are for its issuer alone.
 func (p Purse) Matches(real format.Purse) bool {
-	coins := 0
+	coins := len(p.created)
+	if slices.ContainsFunc(p.created, func(c format.Coin) bool { return real.Amount(c.Asset) != c.Amount }) {
+		return false
+	}
 	for a, asset := range Assets {
 		if real.Amount(asset) != p.Coins[a] {
 			return false
@@ -124,6 +165,7 @@ func kindOf(word string) func(format.Value) bool {
 type leg struct {
 	app    *application
 	barred bool // by the policy of an asset that it moves
+	took   bool // something from the purse
 	sender format.Address
 	height uint64
 	now    uint64
@@ -155,7 +197,7 @@ func (l *leg) run(app *application, call []byte) (code string) {
 			panic(thrown)
 		}
 	}()
-	l.values, l.events, l.app, l.barred = l.values[:0], l.events[:0], app, false
+	l.values, l.events, l.app, l.barred, l.took = l.values[:0], l.events[:0], app, false, false
 	name, rest, err := format.CutMethod(call)
 	for l.args = l.args[:0]; err == nil && len(rest) > 0; {
 		var arg format.Value
@@ -201,8 +243,8 @@ func (l *leg) portion(i, asset int) uint64 {
 }
 
 func (l *leg) takeAll(asset int) uint64 {
-	n := l.take(asset, l.purse.Coins[asset])
-	l.emit("took", format.Text(Assets[asset]), format.Uint(n))
+	n := l.take(asset, l.inPurse(asset))
+	l.emit("took", format.Text(l.nameOf(asset)), format.Uint(n))
 	return n
 }
 
@@ -218,20 +260,21 @@ func (l *leg) returns(n uint64) uint64 {
 
 // returnsSum does the same for an asset and an amount.
 func (l *leg) returnsSum(asset int, n uint64) uint64 {
-	l.values = append(l.values, format.Text(Assets[asset]).Append(nil))
+	l.values = append(l.values, format.Text(l.nameOf(asset)).Append(nil))
 	return l.returns(n)
 }
 
 func (l *leg) take(asset int, n uint64) uint64 {
-	require(0 < n && n <= l.purse.Coins[asset], "purse")
-	l.purse.Coins[asset] -= n
+	require(0 < n && n <= l.inPurse(asset), "purse")
+	l.setInPurse(asset, l.inPurse(asset)-n)
+	l.took = true
 	l.moves(asset, l.sender)
 	return n
 }
 
 func (l *leg) give(asset int, n uint64) {
-	require(l.purse.Coins[asset]+n >= n, "purse")
-	l.purse.Coins[asset] += n
+	require(l.inPurse(asset)+n >= n, "purse")
+	l.setInPurse(asset, l.inPurse(asset)+n)
 	l.moves(asset, l.sender)
 }
 

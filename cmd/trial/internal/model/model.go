@@ -54,6 +54,8 @@ type Model struct {
 	operator format.Address
 	format   uint64 // of the genesis
 	apps     []*application
+	others   []string       // the names of assets beyond the four
+	places   map[string]int // and their indices
 
 	height format.Height // the last that was committed
 	oldest format.Height // the first that can be read
@@ -73,6 +75,7 @@ type application struct {
 	rules   uint64
 
 	policies policies
+	frozen   func(l *leg, asset int, account format.Address) // or nil
 	// books is the worth of all its records, and holdings what has come in
 	// through purses, which is all that a node knows.
 	books, holdings Amounts
@@ -84,7 +87,7 @@ func New(g *genesis.Genesis, accounts []format.Address) (*Model, error) {
 	if len(accounts) == 0 {
 		return nil, errors.New("model: no account to be the operator")
 	}
-	m := &Model{funded: newAccountSet(accounts), operator: accounts[0], format: g.Format, wanted: math.MaxInt64}
+	m := &Model{funded: newAccountSet(accounts), operator: accounts[0], format: g.Format, wanted: math.MaxInt64, places: map[string]int{}}
 	twelve := []struct {
 		name  string
 		found func(*application)
@@ -196,7 +199,7 @@ func (m *Model) runLegs(tx *format.Tx) format.Outcome {
 	switch last := len(legs) - 1; {
 	case purse.obligations() > 0:
 		return format.Reject(last, format.CodeUnpaidObligation, "")
-	case purse.Coins != Amounts{}:
+	case purse.Coins != Amounts{} || len(purse.created) > 0:
 		return format.Reject(last, format.CodePurseNotEmpty, "")
 	}
 	return format.Outcome{}

@@ -250,15 +250,12 @@ func (o owned[R]) update(steps func(*leg, *R) (stays bool)) func(*leg) {
 		*r = o.find(id)
 		require(!r.hasLapsed(l.now), "not_found")
 		require(uint64(r.Serial) == l.serial, "changed")
-		before := l.purse.Coins
 		if !steps(l, &r.Object) {
 			o.end(l, id)
 			return
 		}
-		for a, after := range l.purse.Coins {
-			if paidInto := after < before[a]; paidInto {
-				r.Lapses = 0
-			}
+		if l.took {
+			r.Lapses = 0
 		}
 		o.set(id, *r)
 	}

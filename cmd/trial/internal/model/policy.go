@@ -1,6 +1,7 @@
 package model
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 
@@ -43,13 +44,20 @@ func foundPolicies(app *application) {
 		app.policies.since = 4
 	}
 	app.onIssuers("heed", func(l *leg) {
-		for _, o := range l.purse.orders {
-			app.policies.apply(o)
+		for _, o := range slices.SortedFunc(slices.Values(l.purse.orders), func(a, b order) int { return bytes.Compare(l.terms(a), l.terms(b)) }) {
+			if app.policies.apply(l.nameOf(o.asset), o); o.subject == "frozen" && o.on && app.frozen != nil {
+				app.frozen(l, o.asset, o.account)
+			}
 		}
 		if app.issuer {
 			l.purse.orders = nil
 		}
 	})
+}
+
+// terms returns those of an order's obligation, by which a purse sorts them.
+func (l *leg) terms(o order) []byte {
+	return format.EncodeCall("order", format.Text(l.nameOf(o.asset)), format.Text(o.subject), o.account.Value(), format.Text(strconv.FormatBool(o.on)))
 }
 
 // onIssuers defines a method that came with the policies.
@@ -68,11 +76,11 @@ func (app *application) has(rules uint64) bool {
 	return app.rules >= rules
 }
 
-func (p policies) apply(o order) {
+func (p policies) apply(name string, o order) {
 	if o.subject == "warrant" {
 		return
 	}
-	name, on := Assets[o.asset], strconv.FormatBool(o.on)
+	on := strconv.FormatBool(o.on)
 	asset, known := p.assets.lookup(name)
 	if !known {
 		asset = policy{no, no}
@@ -90,14 +98,14 @@ func (p policies) apply(o order) {
 }
 
 // foundOrders gives the ledger the issuer's methods.
-func foundOrders(app *application, issuer cell[format.Address]) {
+func foundOrders(app *application, x ledger) {
 	define := func(heading, subject string, on bool) {
 		app.onIssuers(heading, func(l *leg) {
-			o := order{asset: l.currency(0, "denied"), subject: subject, on: on}
+			o := order{asset: x.known(l, 0, "denied"), subject: subject, on: on}
 			if len(l.args) > 1 {
 				o.account = l.address(1)
 			}
-			require(l.sender == issuer.load(), "denied")
+			require(l.sender == x.issuerOf(l, o.asset), "denied")
 			replaced := func(old order) bool { old.on = on; return old == o }
 			l.purse.orders = append(slices.DeleteFunc(slices.Clone(l.purse.orders), replaced), o)
 			require(l.purse.obligations() <= 8, "purse")
@@ -124,16 +132,16 @@ func (l *leg) moves(asset int, owners ...format.Address) {
 	if p.assets.size() == 0 || !l.app.has(policyRules) || l.hasWarrant(asset) {
 		return
 	}
-	terms := p.assets.get(Assets[asset])
+	terms := p.assets.get(l.nameOf(asset))
 	for _, owner := range owners {
-		s := p.standings.get(standingID{Assets[asset], owner})
+		s := p.standings.get(standingID{l.nameOf(asset), owner})
 		l.barred = l.barred || terms.Paused == yes || s.Frozen == yes || terms.Restricted == yes && s.Allowed != yes
 	}
 }
 
 // warranted returns the asset that an argument names, if the purse has its warrant.
 func (l *leg) warranted(i int) int {
-	asset := slices.Index(Assets[:], l.text(i))
+	asset := l.app.model.assetOf(l.text(i))
 	require(l.hasWarrant(asset), "no_warrant")
 	return asset
 }
@@ -142,7 +150,7 @@ func (l *leg) warranted(i int) int {
 func (l *leg) seize(owner format.Address, asset int, n uint64) {
 	require(l.hasWarrant(asset), "no_warrant")
 	require(n > 0, "funds")
-	l.emit("seized", owner.Value(), format.Text(Assets[asset]), format.Uint(n))
+	l.emit("seized", owner.Value(), format.Text(l.nameOf(asset)), format.Uint(n))
 	l.give(asset, n)
 }
 

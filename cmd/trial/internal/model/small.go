@@ -70,8 +70,7 @@ func foundEscrow(app *application) {
 	}
 	app.on("pledge @payer reference @payee @arbiter asset portion serial", deals.update(func(l *leg, d *deal) bool {
 		mayPayIn(l, d)
-		id, asset := pledgeID{ownedID{l.address(0), l.uint(1)}, l.text(4)}, slices.Index(Assets[:], l.text(4))
-		require(asset >= 0, "purse")
+		id, asset := pledgeID{ownedID{l.address(0), l.uint(1)}, l.text(4)}, app.model.assetOf(l.text(4))
 		pledges.set(id, pledge{add(pledges.get(id).Amount, l.portion(5, asset))})
 		l.moves(asset, d.Payer)
 		return true
@@ -81,8 +80,8 @@ func foundEscrow(app *application) {
 		id := pledgeID{ownedID{l.address(0), l.uint(1)}, l.text(2)}
 		held, present := pledges.lookup(id)
 		require(present, "funds")
-		l.give(l.asset(2), l.returns(held.Amount))
-		l.moves(l.asset(2), d.Payer)
+		l.give(app.model.assetOf(id.Asset), l.returns(held.Amount))
+		l.moves(app.model.assetOf(id.Asset), d.Payer)
 		pledges.delete(id)
 		return true
 	}))
