@@ -32,6 +32,9 @@ import (
 // DefaultFileBytes is ten seconds of Tidewater's traffic.
 const DefaultFileBytes = 64 << 20
 
+// recentFiles stay in the page cache for peers that catch up. They hold ten seconds at 250,000 transactions a second.
+const recentFiles = 8
+
 // writeBytes is from what size a Put is written in pieces, so that one small buffer serves for a whole cut.
 const writeBytes = 512 << 10
 
@@ -273,7 +276,23 @@ func (l *Log) rotate() error {
 	if err != nil {
 		return err
 	}
+	l.uncache()
 	return l.seal(old)
+}
+
+// uncache lets the kernel have back the memory of the file that has just ceased to be recent. At the highest rates the log would otherwise
+// push the applications' state out of the page cache. And in a virtual machine, writing to a page that is new to it costs six times as much.
+func (l *Log) uncache() {
+	l.mu.RLock()
+	files := l.files
+	l.mu.RUnlock()
+	if len(files) <= recentFiles {
+		return
+	}
+	if handle, err := l.options.FS.Open(files[len(files)-1-recentFiles].path); err == nil { // or it was pruned meanwhile
+		dropPages(handle.Fd())
+		_ = handle.Close()
+	}
 }
 
 // Get returns an entry, or [ErrNotFound]. If it was put more than once, any of
