@@ -16,7 +16,7 @@ const (
 	maxChecking = 16384 * txWeight
 	// batchWeight is where a batch ends, so that a burst is verified on several cores. A lane holds
 	// [maxUnordered] of them, which must last for over a second at the rate of the busiest gateway.
-	batchWeight = laneGroupTxs * txWeight
+	batchWeight = min(laneGroupTxs*txWeight, format.MaxBatchBytes/2)
 	// handOffWeight is how much goes to one other lane at a time.
 	handOffWeight = 64 * txWeight
 	// checkingPart is the part of all lanes' credit that it is then.

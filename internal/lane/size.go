@@ -11,10 +11,25 @@ import (
 // usualOf is how many decided cuts the usual one is the median of.
 const usualOf = 15
 
+// fullPercent allows for proposers whose bounds differ a little.
+const fullPercent = 80
+
 // sizes are the weights of the last decided cuts, from which the bounds of the next follow.
 type sizes struct {
 	weights [usualOf]int
 	next    int
+	full    int // how many in a row have been about as heavy as they might
+}
+
+// isSaturated reports whether cuts have been full for longer than the backlog of a failed round keeps them so.
+func (s *sizes) isSaturated() bool { return s.full > usualOf/2 }
+
+// noteCut takes the weight that a height has ordered.
+func (p *pool) noteCut(weight int) {
+	if p.sizes.full++; weight < p.cutWeight(0, 0)*fullPercent/100 {
+		p.sizes.full = 0
+	}
+	p.sizes.note(weight)
 }
 
 func (s *sizes) note(weight int) {

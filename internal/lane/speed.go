@@ -150,9 +150,12 @@ func (l *Lanes) Saturated() bool {
 }
 
 // applySpeed gives the door and the cuts the node's speed. On many cores the serial path is the limit, which idle cores
-// do not show, so a node counts on no more than twice the capacity. The caller holds l.mu.
+// do not show. So a node counts on no more than twice the capacity, and while every cut is full, on no more than those order. The caller holds l.mu.
 func (l *Lanes) applySpeed() {
 	speed := min(l.speedometer.speed(), 2*l.capacity)
+	if l.pool.sizes.isSaturated() {
+		speed = min(speed, max(int(float64(l.pool.sizes.usual())/txWeight/l.pool.pace.Seconds()), int(l.speedometer.first/leastSpeedPart)))
+	}
 	l.pool.speed = speed * txWeight
 	l.atDoor.Lock()
 	l.door.SetSpeed(l.pool.speed)

@@ -58,6 +58,31 @@ func TestLanesAndCutsGrowWithTheChainsRateUnlessACapacityIsSet(t *testing.T) {
 	}
 }
 
+// A chain that is held to its rate by the serial path leaves cores idle. Half of what those could carry
+// is assured, and that with the light payers' reserve was all that it settled, so its queue never shrank.
+func TestAChainWhoseCutsStayFullIsNoQuickerThanThey(t *testing.T) {
+	const idle, pace = 190_000, 750 * time.Millisecond
+	l := New(Config{Genesis: testGenesis(4, 125*time.Millisecond), Network: new(stage), Speed: idle, Capacity: DefaultCapacity})
+	decide := func(cuts int, weight func() int) int {
+		for range cuts {
+			l.pool.noteCut(weight())
+		}
+		l.pool.pace = pace
+		l.applySpeed()
+		return l.pool.speed / txWeight
+	}
+	full := func() int { return l.pool.cutWeight(0, 0) }
+	if got := decide(usualOf/3, full); got != idle {
+		t.Errorf("after a short backlog the speed is %d", got)
+	}
+	if got, want := decide(3*usualOf, full), int(float64(l.pool.limits.cut/txWeight)/pace.Seconds()); got != want {
+		t.Errorf("with full cuts the speed is %d, want %d", got, want)
+	}
+	if got := decide(1, func() int { return full() / 2 }); got != idle {
+		t.Errorf("once the queue has gone the speed is %d", got)
+	}
+}
+
 // What is unordered when a chain stalls must still fit when it goes on.
 func TestTheCapacityOutlastsAStall(t *testing.T) {
 	var p peak
