@@ -137,7 +137,7 @@ func (j *job) state(ctx context.Context, height format.Height) (history.Snapshot
 	var mu sync.Mutex
 	snapshot := history.Snapshot{height: top}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(pacedRequests)
+	group.SetLimit(pacedRequests * pacedPeers)
 	for needed, withBatches := range needs {
 		group.Go(func() (err error) {
 			past := top

@@ -8,13 +8,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/mesh"
 )
 
 const (
-	// pacedRequests bounds the requests in progress. Spread over three peers, they
-	// leave half of what the mesh allows to requests that are urgent.
-	pacedRequests = 24
-	pacedBurst    = 1 << 20
+	// pacedRequests bounds the requests in progress for each peer that is asked, which leaves half of what the mesh allows
+	// to those that are urgent. A height takes four, and one for each application. Only pacedPeers count.
+	pacedRequests, pacedPeers = mesh.MaxSyncCalls / 2, 8
+	pacedBurst                = 1 << 20
 	// signatureCost is the bytes that are about as much work as checking a signature.
 	signatureCost = 4 << 10
 	// Work counts busyCost times on a node that is short of CPU. Its peers bear the same load, and so probably are too.
@@ -33,12 +34,12 @@ type pace struct {
 }
 
 // fork returns a pace of the same rate with tokens of its own, so that requests which hang hold up no other job.
-func (p *pace) fork() *pace {
-	return &pace{bytes: p.bytes, busy: p.busy, requests: make(chan struct{}, pacedRequests)}
+func (p *pace) fork(peers int) *pace {
+	return &pace{bytes: p.bytes, busy: p.busy, requests: make(chan struct{}, pacedRequests*min(peers, pacedPeers))}
 }
 
 func newPace(bytesPerSecond int) *pace {
-	return (&pace{bytes: rate.NewLimiter(rate.Limit(bytesPerSecond), pacedBurst)}).fork()
+	return (&pace{bytes: rate.NewLimiter(rate.Limit(bytesPerSecond), pacedBurst)}).fork(1)
 }
 
 // enter waits until a request may start. The caller must leave when it has ended.

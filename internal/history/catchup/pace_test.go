@@ -13,7 +13,7 @@ func TestABackfillSlowsDownWhileItsNodeIsBusy(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			p, began := newPace(DefaultBackfillRate), time.Now()
 			p.busy = func() bool { return busy }
-			p.fork().charge(10 * DefaultBackfillRate)
+			p.fork(1).charge(10 * DefaultBackfillRate)
 			if must.Do(p.await(t.Context())); time.Since(began).Round(time.Second) != want {
 				t.Errorf("busy: %t; it waits %v, want %v", busy, time.Since(began), want)
 			}
