@@ -76,8 +76,9 @@ type Options struct {
 	// Logger may be nil.
 	Logger *slog.Logger
 
-	halt func(error) // see [store.Options]
-	disk vfs.FS      // has Dir, if not the plain one
+	later bool        // see [store.Options.Later]
+	halt  func(error) // see [store.Options]
+	disk  vfs.FS      // has Dir, if not the plain one
 }
 
 // A Host is an application with its state, in this process. Its methods are
@@ -174,11 +175,16 @@ func Open(app App, options Options) (*Host, error) {
 	if reach.Heights >= keep.Most { // The log answers for the rest.
 		keep.Bytes = keptBytes
 	}
+	var later func(uint64) error
+	if options.later {
+		later = h.checkFirstSize
+	}
 	network := options.Genesis.Hash()
 	h.store, err = store.Open(store.Options{
 		FS: fs, Dir: dir,
 		Identity:  format.Sum(append(network[:], app.Name...)),
 		Genesis:   func(g *store.Genesis) error { return h.writeGenesis(g, options) },
+		Later:     later,
 		Keep:      keep,
 		Reach:     reach,
 		Memory:    memory,
@@ -191,9 +197,10 @@ func Open(app App, options Options) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	if info, _ := h.store.Info(); info.Height == 0 && info.Usage.Bytes > uint64(h.limit) {
-		err := fmt.Errorf("the first state of %s takes %d bytes, and its limit is %d: give it App.Room, or more max_growth in the genesis", app.Name, info.Usage.Bytes, h.limit)
-		return nil, errors.Join(err, h.Close())
+	if info, _ := h.store.Info(); info.Height == 0 {
+		if err := h.checkFirstSize(info.Usage.Bytes); err != nil {
+			return nil, errors.Join(err, h.Close())
+		}
 	}
 	if app.Recount != nil {
 		h.census = &censusTaker{options: options}
@@ -202,6 +209,13 @@ func Open(app App, options Options) (*Host, error) {
 		}
 	}
 	return h, nil
+}
+
+func (h *Host) checkFirstSize(bytes uint64) error {
+	if bytes > uint64(h.limit) {
+		return fmt.Errorf("the first state of %s takes %d bytes, and its limit is %d: give it App.Room, or more max_growth in the genesis", h.app.Name, bytes, h.limit)
+	}
+	return nil
 }
 
 func (h *Host) writeGenesis(v view, options Options) (err error) {

@@ -131,6 +131,9 @@ func loadOrMakeKey(path string) (ed25519.PrivateKey, error) {
 	return key, keyfile.Save(path, key)
 }
 
+// A genesis with laterAccounts takes seconds or more. The node may bring a newer state meanwhile.
+const laterAccounts = 1 << 19
+
 // Serve opens an application and serves it to its node. When ctx ends it saves
 // the committed state and returns nil. It returns early only if it cannot go on,
 // as when its disk fails.
@@ -144,6 +147,7 @@ func Serve(ctx context.Context, app App, options Options) (err error) {
 		defer release()
 		options.disk = inventory.FS()
 	}
+	options.later = options.Genesis != nil && options.Genesis.Accounts.Count >= laterAccounts
 	host, err := Open(app, options)
 	if err != nil {
 		return err

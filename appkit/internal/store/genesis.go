@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ const spillShards = 64
 type Genesis struct {
 	writes *layer
 	limit  int // of those
+	// yield is called between steps of about a second. It may wait, and its error ends the genesis.
+	yield func() error
 
 	fs      vfs.FS
 	scratch string
@@ -70,6 +73,9 @@ func (g *Genesis) Set(key, value []byte) {
 	mustFit(key, value)
 	g.writes.add(hashKey(key), key, value)
 	if len(g.writes.log) >= g.limit || len(g.writes.data) >= 2*typicalWriteBytes*g.limit {
+		if err := g.yield(); err != nil {
+			panic(errAbandoned) // The author's code has no other way to be stopped.
+		}
 		g.spill()
 	}
 }
@@ -143,7 +149,7 @@ func (g *Genesis) build(b *builder) error {
 	g.spill()
 	var changes []trie.Change
 	for shard := 0; shard < trie.Shards && g.err == nil; shard++ {
-		changes = changes[:0]
+		changes, g.err = changes[:0], g.yield()
 		for _, r := range g.runs {
 			changes = g.read(changes, r, shard)
 		}
@@ -157,16 +163,23 @@ func (g *Genesis) build(b *builder) error {
 	return g.err
 }
 
-func writeGenesis(b *builder, fs vfs.FS, scratch string, write func(*Genesis) error) error {
+func writeGenesis(b *builder, fs vfs.FS, scratch string, write func(*Genesis) error, yield func() error) (err error) {
 	anchor := trie.Anchor()
-	g := &Genesis{writes: newLayer(0, 0), limit: genesisWrites, fs: fs, scratch: scratch}
+	g := &Genesis{writes: newLayer(0, 0), limit: genesisWrites, yield: yield, fs: fs, scratch: scratch}
+	defer func() {
+		if cause := recover(); cause == any(errAbandoned) {
+			err = errAbandoned
+		} else if cause != nil {
+			panic(cause)
+		}
+		for file := range g.files {
+			err = errors.Join(err, g.remove(file))
+		}
+	}()
 	g.writes.add(hashKey(anchor.Key), anchor.Key, anchor.Value)
-	err := write(g)
-	if err == nil {
-		err = g.build(b)
+	// The author's code may have caught that panic, and gone on without some writes.
+	if err := cmp.Or(write(g), yield()); err != nil {
+		return err
 	}
-	for file := range g.files {
-		err = errors.Join(err, g.remove(file))
-	}
-	return err
+	return g.build(b)
 }

@@ -67,30 +67,20 @@ func (s *Store) commitBranch(ctx context.Context, height format.Height) error {
 
 // install builds a state of the parcels and the base, and puts it in the place of all others.
 func (s *Store) install(height format.Height, root trie.Hash) error {
+	s.founding.end()
+	defer s.beginFounding() // In case it fails.
 	defer s.sweeper.pause()()
 	b := s.saver.newBuilder(s.options)
 	forest, err := b.finish(s.stage.build(b))
 	if err != nil {
 		return err
 	}
-	head := forest.Head()
-	defer head.Release()
-	if anchor := trie.Anchor(); head.Hash() != root || !bytes.Equal(forest.Get(anchor.Key), anchor.Value) {
-		forest.Close()
-		return errMisshapen
-	}
-
-	s.commitMu.Lock()
-	defer s.commitMu.Unlock()
-	if err := s.saver.replace(state{height, head}); err != nil {
-		forest.Close()
-		return err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.abandon()
-	s.adopt(forest, height)
-	return nil
+	return s.supplant(forest, height, func(head *trie.Tree) error {
+		if anchor := trie.Anchor(); head.Hash() != root || !bytes.Equal(forest.Get(anchor.Key), anchor.Value) {
+			return errMisshapen
+		}
+		return nil
+	})
 }
 
 // build gives a builder every shard, and makes several at once.
@@ -99,6 +89,7 @@ func (g *stage) build(b *builder) error {
 	parcels := slices.Clone(g.parcels) // A failed read changes those.
 	b.savedSize = new(trie.Size)
 	return loadGroups(b, func(first int, into *shardGroup) error {
+		g.makeRoom(first - groupReaders*groupShards)
 		r := parcelReader{stage: g}
 		for i := range into {
 			shard, entries := shardRange(first+i), []trie.Change(nil)
@@ -122,6 +113,15 @@ func (g *stage) build(b *builder) error {
 		}
 		return nil
 	})
+}
+
+// makeRoom removes the parcels below a shard, which have been built, if under a quarter of the disk is free.
+// The ranges and the new state would otherwise need room at once. A crash then costs those ranges.
+func (g *stage) makeRoom(built int) {
+	if usage, err := g.fs.GetDiskUsage(g.dir); err == nil && built > 0 && usage.AvailBytes < usage.TotalBytes/4 {
+		next := shardRange(built).Prefix
+		g.drop(func(p *parcel) bool { return bytes.Compare(p.Prefix[:], next[:]) < 0 && !p.Has(next) })
+	}
 }
 
 func shardRange(index int) (r ranges.Range) {

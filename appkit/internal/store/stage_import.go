@@ -108,6 +108,7 @@ func (s *Store) take(want ranges.Want, reply trie.RangeReply) error {
 	next := &parcel{Range: want.Range, height: want.Height}
 	keepWhole := func(entries []trie.Change) error {
 		g.endBranch()
+		s.founding.noteRange()
 		return g.keep(next, entries)
 	}
 	if want.Since == 0 && reply.Kind == trie.RangeWrites {

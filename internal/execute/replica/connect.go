@@ -61,7 +61,7 @@ func (d *driver) open(ctx context.Context) error {
 // by then, so a process must still have the root that this node saw at height 0.
 func (d *driver) checkFirstRoot(info protocol.Info) error {
 	if info.Height == 0 {
-		if info.NeedsSnapshot { // It could not make that state.
+		if info.NeedsSnapshot || info.IsFounding() { // It has not made that state.
 			return nil
 		}
 		if err := d.history.SetFirstRoot(d.Part, info.Root); err != nil {

@@ -112,7 +112,10 @@ func next(s state) action {
 	panic(fmt.Sprintf("replica: unknown phase %d", s.phase))
 }
 
-var errCannotUndo = errors.New("it cannot undo work, and the genesis does not mark it singles_only")
+var (
+	errCannotUndo = errors.New("it cannot undo work, and the genesis does not mark it singles_only")
+	errFounding   = fmt.Errorf("%w: it is making its first state", protocol.ErrUnavailable)
+)
 
 func (s state) whenFound() action {
 	switch p := s.program; {
@@ -132,6 +135,8 @@ func (s state) whenRestoring() action {
 		return action{verb: passBacklog}
 	case p.Height < s.node && !s.offered:
 		return action{verb: restore, height: p.Height}
+	case p.IsFounding():
+		return action{verb: refuse, reason: errFounding}
 	case p.NeedsSnapshot:
 		return action{verb: refuse, reason: fmt.Errorf("it has lost its state of height %d, and waits for a snapshot: see its log", p.Height)}
 	case p.LacksRules():

@@ -39,6 +39,8 @@ func TestWhatADriverDoesNext(t *testing.T) {
 		{"restoring behind its node", func(s *state) { s.phase, s.node = restoring, 101 }, restore, 100},
 		{"left as it was by catch-up", func(s *state) { s.phase, s.node, s.offered = restoring, 101, true }, open, 0},
 		{"left without a state", func(s *state) { s.phase, s.program.NeedsSnapshot = restoring, true }, refuse, 0},
+		{"making its first state", func(s *state) { s.phase, s.program, s.node = restoring, protocol.Info{Ranges: true}, 0 }, refuse, 0},
+		{"making its first state behind its node", func(s *state) { s.phase, s.program = restoring, protocol.Info{Ranges: true} }, restore, 0},
 		{"refusing its backlog", func(s *state) { s.phase, s.refusesBacklog = restoring, true }, passBacklog, 0},
 		{"at the tip", func(*state) {}, awaitNode, 101},
 		{"a height behind", func(s *state) { s.node, s.newest = 101, 101 }, run, 0},
