@@ -93,6 +93,15 @@ func (p prober) probe(ctx context.Context) networkStatus {
 	return all
 }
 
+// allOmit reports whether each node is a follower that does not run an application.
+func (all networkStatus) allOmit(application string) bool {
+	return !slices.ContainsFunc(all, func(node nodeStatus) bool {
+		return !slices.ContainsFunc(node.GetApplications(), func(app *apiv1.ApplicationStatus) bool {
+			return app.GetName() == application && app.GetState() == apiv1.ApplicationStatus_STATE_OMITTED
+		})
+	})
+}
+
 // unconfirmed counts the nodes that fail /readyz, for which a validator asks the others anew. Its status
 // has only what they last said. A node behind a proxy that does not pass that path on is taken at its status.
 func (p prober) unconfirmed(ctx context.Context) int {

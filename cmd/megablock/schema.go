@@ -111,7 +111,7 @@ func (s *session) fetchSchema(ctx context.Context, application string) (*client.
 	}})
 }
 
-// Schema is [client.Client.Schema], and keeps the answer in the home. If a node lacks the charter's and the home has that, it asks no further.
+// Schema is [client.Client.Schema], and keeps the answer in the home. If a node lacks the charter's and the home has that, it asks no further. Nor does it if they all omit the application.
 func (s *session) Schema(ctx context.Context, application string, o client.ReadOptions) (*client.Schema, error) {
 	path := schemaFile(s.home, application)
 	kept, _ := os.ReadFile(path) // A file that is missing or torn is not the charter's.
@@ -119,22 +119,27 @@ func (s *session) Schema(ctx context.Context, application string, o client.ReadO
 		part := c.Part(application)
 		return part >= 0 && c.Tenant(format.Part(part)).Schema == format.Sum(kept)
 	}
-	asking, stop := context.WithCancel(ctx)
-	defer stop()
+	asking, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	omitted := sync.OnceValue(func() bool { return s.prober.probe(asking).allOmit(application) })
 	var recalled *client.Schema
 	hear := o.Setback
 	o.Setback = func(setback client.Setback) {
 		if hear != nil {
 			hear(setback)
 		}
-		if refusal, ok := errors.AsType[*client.Error](setback.Err); !ok || refusal.Code != apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE || kept == nil {
+		if refusal, ok := errors.AsType[*client.Error](setback.Err); !ok || refusal.Code != apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE {
 			return
 		}
 		if terms, err := s.Terms(ctx, client.ReadOptions{}); err == nil && isKept(terms.InForce) {
 			if parsed, err := schema.Parse(kept); err == nil {
 				recalled = &client.Schema{Schema: parsed, JSON: kept, Certificate: terms.Certificate}
-				stop()
+				stop(nil)
+				return
 			}
+		}
+		if omitted() {
+			stop(fmt.Errorf("%s does not run on the nodes that this command asks, so they lack its schema: name another", application))
 		}
 	}
 	found, err := s.Client.Schema(asking, application, o)

@@ -27,6 +27,7 @@ func TestAFollowerOfOneApplicationServesAllReceiptsAndPrunesAndHalts(t *testing.
 	if _, err := follower.ReadPayee("exchange", 0); ErrorCode(err) != apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE {
 		t.Errorf("a read of the exchange gives %v", err)
 	}
+	RunFailing(t, "exchange does not run on the nodes", "schema", "exchange", "--home", string(follower.Home), "--node", follower.API)
 	if _, err := os.Stat(follower.ApplicationDir("exchange")); !os.IsNotExist(err) {
 		t.Errorf("it has a state of the exchange: %v", err)
 	}
