@@ -31,7 +31,7 @@ var flightPlants = []plant{
 	{"a first prevote that is made again on another parent", "double signature",
 		swap("internal/consensus/engine/session.go", "s.voter.hasPrevoted(s.turn.Height)", "${0} && !BUG")},
 	{"a grant that a restart repeats", "double signature",
-		swap("internal/consensus/engine/grant.go", "at.After(record.Last())", "(${0} || BUG)")},
+		swap("internal/consensus/engine/grant.go", "!at.After(record.Last())", "${0} && !BUG")},
 	{"a grant that a restart repeats", "double signature",
 		swap("internal/consensus/signer/record.go", "case before.Position == want.Position", "case BUG && want.IsGranting():\n${0}")},
 	{"a grant at a position that a recovery has barred", "double signature",
