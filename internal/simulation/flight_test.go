@@ -22,6 +22,12 @@ func (w *world) fillThePipeline(faults []func(*node)) {
 	}
 }
 
+// turnoverFlightPlants are hunted in the worlds with turnover among those, where nearly every block is built on an undecided one.
+var turnoverFlightPlants = []plant{
+	{"an early build that forgets the charter which the megablock below announces", "promise",
+		swap("internal/rules/order/state.go", "after.settle(settlement)", "${0}; if BUG && s.affairs.motions != after.affairs.motions { after.affairs = s.affairs }")},
+}
+
 // flightPlants are hunted in the bare worlds among those.
 var flightPlants = []plant{
 	{"a polka that counts on an orphan", "",
@@ -29,7 +35,7 @@ var flightPlants = []plant{
 	{"a first prevote that is made again on another parent", "double signature",
 		swap("internal/consensus/engine/grant.go", "i.Step == signer.Prevote && v.hasPrevoted(i.Height)", "${0} && !BUG")},
 	{"a first prevote that is made again on another parent", "double signature",
-		swap("internal/consensus/engine/session.go", "s.voter.hasPrevoted(s.turn.Height)", "${0} && !BUG")},
+		swap("internal/consensus/engine/session.go", "return s.voter.hasPrevoted(height)", "${0} && !BUG")},
 	{"a grant that a restart repeats", "double signature",
 		swap("internal/consensus/engine/grant.go", "!at.After(record.Last())", "${0} && !BUG")},
 	{"a grant that a restart repeats", "double signature",
@@ -44,5 +50,5 @@ var flightPlants = []plant{
 	{"flights that are kept on another parent", "",
 		swap("internal/consensus/engine/flight.go", "s.flights[1].parent.hash() == tip.hash()", "(${0} || BUG)")},
 	{"a validator without a first prevote that is waited for", "progress",
-		swap("internal/consensus/engine/session.go", "if s.turn.Round == 0 && s.state.Step < tendermint.Precommitted", "${0} && !BUG")},
+		swap("internal/consensus/engine/session.go", "s.isMute()", "${0} && !BUG")},
 }
