@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A validator is told holdings from tellHeights before its turn.
-	tellHeights = 3
+	// A validator is told holdings as soon as its turn is known. It cuts two heights ahead, and short ones pass while holdings travel.
+	tellHeights = format.DrawHeights - 1
 	// leastTellPeriod spaces out holdings where batches are more frequent. Without news they go every quietTellPeriod.
 	leastTellPeriod = 25 * time.Millisecond
 	quietTellPeriod = holdingsLife / 5

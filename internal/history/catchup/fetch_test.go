@@ -105,3 +105,24 @@ func TestAValidatorThatTrailsFetchesNoBatchThatItsLanesHold(t *testing.T) {
 	fetch(n.heights[:held], 1, 0)
 	fetch(n.heights[held:all], all-held-1, 1)
 }
+
+// To ask for each would keep a validator that has once fallen behind a round trip behind for good.
+func TestAReplayAsksForNoTranscriptThatTheLanesHold(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{})
+	n.grow(1, 20)
+	h := n.heights[0]
+	o := n.restart(0, vfs.NewMem(), Config{Published: func(format.Hash) []byte { return h.Transcript }})
+	n.announce(o)
+	if err := same(must.Get(o.replay.fetch(n.ctx, 1)), h.Megablock); err != nil || h.Transcript == nil {
+		t.Fatalf("a transcript of %d bytes: %v", len(h.Transcript), err)
+	}
+	if _, err := o.log.Get(h.Manifest.Transcript); err != nil {
+		t.Errorf("the log lacks it: %v", err)
+	}
+	for _, peer := range n.nodes[1:validators] {
+		if peer.face.asked[kindTranscript].Load() > 0 {
+			t.Error("it has asked a peer")
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -130,4 +131,18 @@ func TestPeersThatDawdleDoNotKeepALinkAway(t *testing.T) {
 			t.Error("the link has not come")
 		}
 	})
+}
+
+// Any client or peer may ask for a link, and a sync each time would hold up those of the votes.
+func TestReadingALinkChangesNothingOnTheDisk(t *testing.T) {
+	s := storeWithLink()
+	s.fs = errorfs.Wrap(s.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
+			t.Errorf("it makes operation %v on %s", op.Kind, op.Path)
+		}
+		return nil
+	}))
+	if link := must.Get(s.Link(0)); len(link) < configBytes {
+		t.Errorf("the link has %d bytes", len(link))
+	}
 }

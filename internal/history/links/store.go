@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sync"
@@ -52,7 +53,7 @@ func Open(fs vfs.FS, dir string, g *genesis.Genesis) (*Store, error) {
 func (s *Store) path(index int) string { return s.fs.PathJoin(s.dir, fmt.Sprintf("%06d.link", index)) }
 
 func (s *Store) load(index int) error {
-	encoded, err := s.read(index)
+	encoded, err := unseal(durable.ReadFile(s.fs, s.path(index)))
 	if err != nil {
 		return err
 	}
@@ -123,8 +124,17 @@ func (s *Store) save(index int, encoded []byte) error {
 	return durable.ReplaceFile(s.fs, s.path(index), append(sum[:], encoded...))
 }
 
+// read waits for no sync, since [Store.load] or [Store.save] has made the file durable.
 func (s *Store) read(index int) ([]byte, error) {
-	content, err := durable.ReadFile(s.fs, s.path(index))
+	file, err := s.fs.Open(s.path(index))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return unseal(io.ReadAll(file))
+}
+
+func unseal(content []byte, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
