@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/multisum"
 )
 
 // From charter format 4 on, the node's head commits to all rows by a binary tree. An account's [RowPlace] spells the way down to its
@@ -76,9 +77,7 @@ func (p RowPage) Marks(marks []RowMark) []RowMark {
 	return marks
 }
 
-// Hash returns the page's node in the tree, which is zero if it has no rows.
-func (p RowPage) Hash() Hash { return hashMarks(p.Marks(make([]RowMark, 0, PageRows))) }
-
+// hashMarks returns a page's node in the tree, which is zero if it has no rows.
 func hashMarks(marks []RowMark) Hash {
 	if len(marks) == 0 {
 		return Hash{}
@@ -90,8 +89,47 @@ func hashMarks(marks []RowMark) Hash {
 	return Sum(b)
 }
 
-// RowBranch returns the node of the tree above two others.
-func RowBranch(left, right Hash) Hash { return inner(left, right) }
+// A RowHasher computes many hashes of the tree side by side, in about half the time. The zero value is ready.
+type RowHasher struct {
+	queue multisum.Queue
+	sums  [][len(Hash{})]byte
+	marks []RowMark
+}
+
+// Places appends the [RowPlace] of each account.
+func (h *RowHasher) Places(places []uint64, accounts []Address) []uint64 {
+	h.sums = slices.Grow(h.sums[:0], len(accounts))[:len(accounts)]
+	for i := range accounts {
+		h.queue.Add(&h.sums[i], accounts[i][:])
+	}
+	h.Flush()
+	for i := range h.sums {
+		places = append(places, binary.BigEndian.Uint64(h.sums[i][:]))
+	}
+	return places
+}
+
+// Page returns a page's node in the tree. It has so many rows.
+func (h *RowHasher) Page(p RowPage, rows int) Hash {
+	h.sums, h.marks = slices.Grow(h.sums[:0], rows)[:rows], slices.Grow(h.marks[:0], rows)[:rows]
+	i := 0
+	for account, row := range p.All() {
+		h.queue.Add(&h.sums[i], account[:])
+		h.queue.Add((*[len(Hash{})]byte)(h.marks[i][8:]), row)
+		i++
+	}
+	h.Flush()
+	for i := range h.marks {
+		copy(h.marks[i][:8], h.sums[i][:])
+	}
+	return hashMarks(h.marks)
+}
+
+// Branch sets sum to the node above two others, at some time until the next [RowHasher.Flush].
+func (h *RowHasher) Branch(sum *Hash, left, right Hash) { queueInner(&h.queue, sum, left, right) }
+
+// Flush writes every sum that is still due.
+func (h *RowHasher) Flush() { h.queue.Flush() }
 
 // A RowProof shows an account's row, or that it has none, to whoever has the manifest of that height.
 type RowProof struct {

@@ -7,14 +7,14 @@ import "unsafe"
 
 const (
 	lineBytes = 64
-	// maxBytes is where the processor's own prefetcher has caught on.
-	maxBytes = 4 * lineBytes
+	// MaxBytes is the most that one call prefetches. There the processor's own prefetcher has caught on.
+	MaxBytes = 4 * lineBytes
 )
 
 // At prefetches size bytes from p on, which need not all be valid memory.
 func At[T any](p *T, size int) {
 	start := uintptr(unsafe.Pointer(p))
-	lines(start&^(lineBytes-1), start+uintptr(min(size, maxBytes)))
+	lines(start&^(lineBytes-1), start+uintptr(min(size, MaxBytes)))
 }
 
 // Bytes prefetches b.

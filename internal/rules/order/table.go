@@ -26,7 +26,11 @@ func (t table) find(account format.Address) (format.Row, bool) {
 	if !t.opened.mayHave(account) {
 		return format.Row{}, false
 	}
-	encoded := t.tree.Find(account)
+	return parseFound(t.tree.Find(account))
+}
+
+// parseFound takes what the tree has of an account.
+func parseFound(encoded []byte) (format.Row, bool) {
 	if encoded == nil {
 		return format.Row{}, false
 	}

@@ -5,12 +5,12 @@
 package rowtree
 
 import (
-	"bytes"
 	"slices"
-	"sync"
+	"unsafe"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/prefetch"
 )
 
 // A Tree is the rows of all accounts that have one. The zero value is empty.
@@ -57,6 +57,48 @@ func (t Tree) Find(account format.Address) []byte {
 	return page.Find(account)
 }
 
+// abreast is how many ways down are walked together. Nearly every step misses the processor's cache, and so their misses overlap.
+const abreast = 32
+
+// descendAll sets each of some nodes, which are at a depth, to the page of a place below it. It
+// prefetches those pages, and if asked the siblings on the way, whose hashes a change will need.
+func descendAll(nodes []*node, places []uint64, depth int, siblings bool) {
+	for more := true; more; depth++ {
+		more = false
+		for i, n := range nodes {
+			if !n.isBranch() {
+				continue
+			}
+			side := places[i] << depth >> 63
+			nodes[i], more = n.children[side], true
+			if prefetch.At(nodes[i], int(unsafe.Sizeof(*n))); siblings {
+				prefetch.At(n.children[1-side], int(unsafe.Sizeof(*n)))
+			}
+		}
+	}
+	for _, n := range nodes {
+		for page := n.rows(); len(page) > 0; page = page[min(len(page), prefetch.MaxBytes):] {
+			prefetch.Bytes(page)
+		}
+	}
+}
+
+// FindAll is [Tree.Find] for many accounts, in under half the time.
+func (t Tree) FindAll(accounts []format.Address) (rows [][]byte) {
+	rows = make([][]byte, 0, len(accounts))
+	var nodes [abreast]*node
+	for places := range slices.Chunk(new(format.RowHasher).Places(make([]uint64, 0, len(accounts)), accounts), abreast) {
+		for i := range places {
+			nodes[i] = t.root
+		}
+		descendAll(nodes[:len(places)], places, 0, false)
+		for _, n := range nodes[:len(places)] {
+			rows = append(rows, n.rows().Find(accounts[len(rows)]))
+		}
+	}
+	return rows
+}
+
 // Prove returns all of a proof but its Head.
 func (t Tree) Prove(account format.Address) (p format.RowProof) {
 	n := t.root
@@ -88,87 +130,4 @@ func (t Tree) Sweep(b format.RowPage, from uint64, rows int) (_ format.RowPage, 
 			return b, from
 		}
 	}
-}
-
-// An entry is a row on its way into a tree.
-type entry struct {
-	place   uint64
-	account *format.Address
-	row     []byte
-}
-
-// With returns the tree with some rows in place of any that their accounts had. No account may be there twice. It keeps none of their memory.
-func (t Tree) With(rows format.RowPage) Tree {
-	var entries []entry
-	for account, row := range rows.All() {
-		entries = append(entries, entry{format.RowPlace(*account), account, row})
-	}
-	return Tree{t.root.with(entries, 0)}
-}
-
-// jobRows is how many rows are worth a goroutine.
-const jobRows = 256
-
-// with reorders the entries.
-func (n *node) with(entries []entry, depth int) *node {
-	if len(entries) == 0 {
-		return n
-	}
-	var children [2]*node
-	if n.isBranch() {
-		children = n.children
-	} else if entries = merge(n.rows(), entries); len(entries) <= format.PageRows || depth == format.MaxRowDepth {
-		return newPage(entries)
-	}
-	left := 0
-	for i, e := range entries {
-		if e.place<<depth>>63 == 0 {
-			entries[i], entries[left] = entries[left], e
-			left++
-		}
-	}
-	if min(left, len(entries)-left) < jobRows {
-		return newBranch(children[0].with(entries[:left], depth+1), children[1].with(entries[left:], depth+1))
-	}
-	return bothAtOnce(children, entries[:left], entries[left:], depth+1)
-}
-
-func bothAtOnce(children [2]*node, left, right []entry, depth int) *node {
-	var beside sync.WaitGroup
-	beside.Go(func() { children[0] = children[0].with(left, depth) })
-	children[1] = children[1].with(right, depth)
-	beside.Wait()
-	return newBranch(children[0], children[1])
-}
-
-// merge returns some entries, and the rows of a page that they do not replace.
-func merge(page format.RowPage, entries []entry) []entry {
-	if len(page) == 0 {
-		return entries
-	}
-	all := append(make([]entry, 0, len(entries)+format.PageRows), entries...)
-	for account, row := range page.All() {
-		if !slices.ContainsFunc(entries, func(e entry) bool { return *e.account == *account }) {
-			all = append(all, entry{account: account, row: row})
-		}
-	}
-	if len(all) > format.PageRows { // Only a page that splits needs their places.
-		for i := len(entries); i < len(all); i++ {
-			all[i].place = format.RowPlace(*all[i].account)
-		}
-	}
-	return all
-}
-
-func newPage(entries []entry) *node {
-	slices.SortFunc(entries, func(a, b entry) int { return bytes.Compare(a.account[:], b.account[:]) })
-	page := make([]byte, 0, 1024)
-	for _, e := range entries {
-		page = codec.AppendBytes(page, e.row)
-	}
-	return &node{page: bytes.Clone(page), hash: format.RowPage(page).Hash()}
-}
-
-func newBranch(left, right *node) *node {
-	return &node{children: [2]*node{left, right}, hash: format.RowBranch(left.sum(), right.sum())}
 }

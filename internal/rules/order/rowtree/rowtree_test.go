@@ -79,6 +79,15 @@ func TestTheRowsAloneGiveTheRootAndEveryProof(t *testing.T) {
 			if maps.Copy(model, changed); tree.Root() != rootOf(slices.Collect(maps.Values(model)), 0) || before.Root() != was {
 				t.Fatal("the root is wrong, or the earlier tree has changed")
 			}
+			accounts := make([]format.Address, 70)
+			for i := range accounts {
+				accounts[i] = rowOf(first+i*i%1200, 0).Account
+			}
+			for i, row := range tree.FindAll(accounts) {
+				if !bytes.Equal(row, tree.Find(accounts[i])) {
+					t.Fatalf("among many, account %d has the row %x", i, row)
+				}
+			}
 			slot := rapid.IntRange(0, 1200).Draw(t, "slot")
 			want, has := model[slot]
 			proof, nodeRoot := prove(tree, rowOf(slot, 0).Account)
@@ -148,6 +157,15 @@ func BenchmarkTree(b *testing.B) {
 		b.Run(fmt.Sprint(rows, "/change"), func(b *testing.B) {
 			for b.Loop() {
 				tree.With(page)
+			}
+		})
+		b.Run(fmt.Sprint(rows, "/find 256"), func(b *testing.B) {
+			accounts := make([]format.Address, 256)
+			for i := 0; b.Loop(); {
+				for k := range accounts {
+					accounts[k], i = rowOf(i%rows, 0).Account, i+1
+				}
+				tree.FindAll(accounts)
 			}
 		})
 		b.Run(fmt.Sprint(rows, "/find"), func(b *testing.B) {
