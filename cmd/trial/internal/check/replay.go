@@ -67,16 +67,21 @@ func (r *replay) apply(block *megablock) probe {
 	}
 
 	p := probe{height: height}
-	r.turnAway(block)
-	r.charters.Close(height)
-	r.commits.follow(height, r.charters.At(height+model.Notice))
-	var beside sync.WaitGroup // since the model alone takes most of a core
+	var (
+		beside sync.WaitGroup // since the model alone takes most of a core
+		judged map[format.ID]bool
+	)
+	beside.Go(func() { judged = r.order(block) })
 	beside.Go(func() { r.outbox.ranAll(block) })
 	beside.Go(func() { r.histories.add(block) })
 	beside.Go(func() { r.charge(block) })
 	r.runSingles(block, &p)
 	r.runBundles(block, &p)
 	beside.Wait()
+	r.turnAway(block, judged) // No vote changes the charter of its own height.
+	r.charters.Close(height)
+	r.commits.follow(height, r.charters.At(height+model.Notice))
+	r.closeCharges(height)
 	if err := r.model.Commit(); err != nil {
 		r.findings.violate(record.RuleAtomicity, "supply is not conserved at height %d: %v", height, err)
 	}
@@ -92,8 +97,8 @@ func (r *replay) apply(block *megablock) probe {
 
 // turnAway checks the results of what no application ran. The generator names only
 // applications that exist and take bundles, so the node rejects only for keys, references and suspensions.
-func (r *replay) turnAway(block *megablock) {
-	height, judged := block.manifest.Height, r.order(block)
+func (r *replay) turnAway(block *megablock, judged map[format.ID]bool) {
+	height := block.manifest.Height
 	for _, result := range block.unrun {
 		switch status := result.Outcome.Status; {
 		case judged[result.ID], status == format.Rejected && r.outbox.isOdd(result.ID):

@@ -113,7 +113,8 @@ type drawer struct {
 	reads            weighted[workload.ReadKind]
 
 	accounts, watched []format.Address
-	everyone          int // how many of the accounts are the workload's own
+	unwatched         float64 // the share of payments that go to others
+	everyone          int     // how many of the accounts are the workload's own
 	banks             []*bank
 	gateway           *gateway
 	keys              *Accounts
@@ -129,7 +130,7 @@ func newDrawer(w *workload.Workload, s workload.Stream, phase string, accounts [
 		Stream: s, rand: r, maker: traffic.New(accounts, r), validators: w.Validators,
 		senders: w.Picker(s.Senders, "senders"), targets: w.Picker(s.Targets, "targets"),
 		mix: weigh(s.Mix), reads: weigh(s.Reads), arrivalsPerRequest: 1,
-		accounts: accounts, watched: w.Watched(accounts), everyone: w.Accounts,
+		accounts: accounts, watched: w.Watched(accounts), unwatched: w.Unwatched(), everyone: w.Accounts,
 	}
 	d.entry, _ = w.Members(s.Entry, phase)
 	for i := 0; s.Entry.OfFollowers() && i < len(d.entry); i++ {

@@ -192,10 +192,10 @@ func (d *drawer) pay(o order, at time.Duration) intent {
 	return t
 }
 
-// payee draws who is paid: somebody with a subscriber, if there are any.
+// payee draws who is paid: mostly somebody with a subscriber, if there are any.
 func (d *drawer) payee(at time.Duration) int {
 	payee := d.targets.Pick(d.rand, at)
-	if len(d.watched) > 0 {
+	if len(d.watched) > 0 && (d.unwatched == 0 || d.rand.Float64() >= d.unwatched) {
 		payee = d.everyone - len(d.watched) + d.rand.IntN(len(d.watched))
 	}
 	return payee

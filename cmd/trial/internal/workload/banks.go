@@ -27,6 +27,18 @@ func (w *Workload) HasBanks() bool {
 type Watch struct {
 	Accounts int `json:"accounts" must:"exist"`
 	Streams  int `json:"streams" must:"exist"`
+	// Unwatched is the share of the workload's payments that go to their streams' targets instead.
+	Unwatched float64 `json:"unwatched_share"`
+}
+
+// Unwatched returns the share of payments that do not go to the watched accounts on purpose.
+func (w *Workload) Unwatched() (share float64) {
+	for _, s := range w.Streams {
+		if s.Watch != nil {
+			share = max(share, s.Watch.Unwatched)
+		}
+	}
+	return share
 }
 
 // Watches returns among how many streams the watched accounts are divided, or zero if each is polled.
