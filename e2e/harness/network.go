@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"flag"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -147,6 +149,8 @@ func (n *Network) Connect(nodes ...*Node) *client.Client {
 	return c
 }
 
+var threads = flag.Int("threads", 2, "the GOMAXPROCS of each node and application, which a test at a high rate must raise")
+
 var Crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
 
 // InspectLogs fails the test if any process crashed, and shows the nodes' logs
@@ -187,7 +191,7 @@ func spawn(t *testing.T, program, log string, env []string, args ...string) *Pro
 	go func() {
 		defer close(p.Done)
 		p.Err = supervise.Process{
-			Name: log, Command: append([]string{program}, args...), Env: append(env, "GOMAXPROCS=2"),
+			Name: log, Command: append([]string{program}, args...), Env: append(env, fmt.Sprint("GOMAXPROCS=", *threads)),
 			Log: log, PIDFile: p.PIDFile, Grace: Patience,
 		}.Run(ctx)
 		if p.Err != nil && !p.Doomed.Load() {
