@@ -255,3 +255,20 @@ func TestHeightsLengthenWhileTheChainLingers(t *testing.T) {
 		}
 	})
 }
+
+// The passes come late in the wait for the proposal, and the successor has a backlog to build.
+func TestASuccessorHasItsOwnTimeToPropose(t *testing.T) {
+	inRegionsAt(t, shortInterval, 0, slices.Repeat([]int64{1}, 7), func(t *testing.T, r *rig) {
+		r.work.Store(int64(20 * time.Millisecond))
+		r.watch(2 * time.Second)
+		e := r.seats[0].Engine
+		must.Get(e.Await(t.Context(), e.Newest()/8*8+10))
+		r.work.Store(int64(220 * time.Millisecond))
+		r.strike(fault{paused: true}, e.proposers.expected(wire.Turn{Height: e.Newest() + contract.Depth}))
+		for _, h := range r.watch(time.Second) {
+			if h.round > 0 {
+				t.Errorf("height %d took %d rounds", h.height, h.round+1)
+			}
+		}
+	})
+}
