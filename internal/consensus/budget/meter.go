@@ -47,8 +47,15 @@ func (m *Meter) Precommitted(step time.Duration) {
 	m.steps[0] = step
 }
 
-// Step returns how long that usually takes, which is the least time between two heights. It is zero at first.
-func (m *Meter) Step() time.Duration { return slices.Sorted(slices.Values(m.steps[:]))[window/2] }
+// Step returns how long that takes on average, which is the least time between two heights. It is zero at first.
+// No height counts for over twice the median, so one stall does not slow those after it.
+func (m *Meter) Step() (mean time.Duration) {
+	most := 2 * slices.Sorted(slices.Values(m.steps[:]))[window/2]
+	for _, step := range m.steps {
+		mean += min(step, most) / window
+	}
+	return mean
+}
 
 // Measures returns the measures for a megablock that this node expects to take some work to
 // build. They are higher if proposals have lately taken longer, as they do on slow machines.
