@@ -105,7 +105,7 @@ func (s *Source) keepUp(ctx context.Context, part format.Part, app protocol.Appl
 func (s *Source) awaitNode(ctx context.Context, part format.Part, info protocol.Info) bool {
 	behind := func() bool {
 		last, _ := s.history.Last()
-		return s.Newest() > last+s.config.book().MaxLag() && !s.endsAt(last) && info.Height >= s.replayBase(part, info)
+		return s.Newest() > last+s.nearLag() && !s.endsAt(last) && info.Height >= s.replayBase(part, info)
 	}
 	target := s.trailTarget(part, info)
 	if target == 0 || !behind() {

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/execute/feed"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh/blame"
 )
@@ -294,6 +295,26 @@ func TestANodeSkipsAShortReplayOnlyIfItsApplicationsLeap(t *testing.T) {
 		if got := o.wantSnapshot(n.ctx, 1, false); got != want {
 			t.Errorf("beside %T it wants a snapshot: %t", app, got)
 		}
+	}
+}
+
+// Its heights have taken a second each, where the interval is 50 ms.
+func TestANodeJudgesItsLagByTheTimeThatHeightsHaveTaken(t *testing.T) {
+	t.Parallel()
+	g := historytest.Genesis(validators, 3, 1200)
+	g.BlockInterval.Duration = 50 * time.Millisecond
+	n := newNetwork(t, g)
+	o := n.open(0, vfs.NewMem(), Config{Snapshots: true, Applications: []protocol.Application{stumbler{}}})
+	first := n.chain.Next(nil)
+	first.Write(t, o.history)
+	for lag := 1; lag <= 10; lag++ {
+		o.engine.Learn(must.Get(certificate.Parse(n.chain.Next(nil).Certificate)))
+		if near := o.nearLag(); near != feed.LiveLag {
+			t.Fatalf("%d s behind, it takes %d heights for near", lag, near)
+		}
+	}
+	if !o.surveyDue(1) {
+		t.Error("10 s behind, it does not ask whether to jump")
 	}
 }
 
