@@ -83,6 +83,10 @@ func ChainID(g *genesis.Genesis) string { return g.Hash().String()[:chainIDDigit
 
 // A Verifier checks the certificates of one network. It is safe for concurrent use.
 type Verifier struct {
+	// Quick, unless it is nil, reports whether some signatures are all right. The library judges those that it refuses.
+	// It must be set before any use.
+	Quick func([]format.Claim) bool
+
 	book    *genesis.Book
 	chainID func() string
 	eras    Eras[*voters]
@@ -139,7 +143,7 @@ func (v *Verifier) Verify(b []byte) (*Certificate, error) {
 	} else if other {
 		return nil, fmt.Errorf("%w: it names other validators than the genesis", ErrInvalid)
 	}
-	if err := voters.verify(d); err != nil {
+	if err := voters.verify(d, v.Quick); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	c.Signers = voters.signers(d)

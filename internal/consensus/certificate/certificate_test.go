@@ -15,6 +15,7 @@ import (
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/consensus/certificate/comet"
+	"tidewater.example/megablock/internal/lane/signature"
 )
 
 func network(powers ...int64) *genesis.Genesis {
@@ -98,10 +99,34 @@ func FuzzVerify(f *testing.F) {
 func BenchmarkVerify100(b *testing.B) {
 	g := network(slices.Repeat([]int64{1}, 100)...)
 	verifier, signed := certificate.NewVerifier(g), certificatetest.Sign(g, manifest(1), 2000)
-	for b.Loop() {
-		if _, err := verifier.Verify(signed); err != nil {
-			b.Fatal(err)
+	for _, variant := range signature.Available() {
+		verifier.Quick = signature.Shared(variant)
+		b.Run(variant.String(), func(b *testing.B) {
+			for b.Loop() {
+				if _, err := verifier.Verify(signed); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(len(signed)), "bytes")
+		})
+	}
+}
+
+func TestAQuickCheckChangesNoVerdict(t *testing.T) {
+	g := network(slices.Repeat([]int64{1}, 20)...)
+	signed, exact, quick := certificatetest.Sign(g, manifest(1), 2000), certificate.NewVerifier(g), certificate.NewVerifier(g)
+	for _, variant := range signature.Available() {
+		quick.Quick = signature.Shared(variant)
+		if _, err := quick.Verify(signed); err != nil {
+			t.Errorf("%v: %v", variant, err)
+		}
+		for i := 0; i < len(signed); i += 53 {
+			altered := slices.Clone(signed)
+			altered[i] ^= 1
+			_, want := exact.Verify(altered)
+			if _, got := quick.Verify(altered); (got == nil) != (want == nil) {
+				t.Errorf("%v: with byte %d altered it says %v, want %v", variant, i, got, want)
+			}
 		}
 	}
-	b.ReportMetric(float64(len(signed)), "bytes")
 }

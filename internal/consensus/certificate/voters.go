@@ -57,11 +57,11 @@ func votersOf(era *genesis.Era) *voters {
 }
 
 // verify checks that a quorum signed a decision, and that no signature in it is bad.
-func (vs *voters) verify(d *decision) error {
+func (vs *voters) verify(d *decision, quick func([]format.Claim) bool) error {
 	if len(d.precommits) != len(vs.list) {
 		return fmt.Errorf("it has places for %d validators, not %d", len(d.precommits), len(vs.list))
 	}
-	batch, power := ed25519.NewBatchVerifierWithCapacity(len(vs.list)), int64(0)
+	claims, power := make([]format.Claim, 0, len(vs.list)), int64(0)
 	for seat, p := range d.precommits {
 		v := vs.list[seat]
 		switch {
@@ -72,10 +72,17 @@ func (vs *voters) verify(d *decision) error {
 		case p.flag == flagCommit:
 			power += v.power
 		}
-		expandedKeys.AddWithOptions(batch, v.key, d.appendSigned(nil, p), p.signature, zip215)
+		claims = append(claims, format.Claim{Key: format.Address(v.key), Message: d.appendSigned(nil, p), Signature: p.signature})
 	}
 	if power < vs.quorum {
 		return fmt.Errorf("its signers have a power of %d, and a quorum is %d", power, vs.quorum)
+	}
+	if quick != nil && quick(claims) {
+		return nil
+	}
+	batch := ed25519.NewBatchVerifierWithCapacity(len(claims))
+	for i := range claims {
+		expandedKeys.AddWithOptions(batch, claims[i].Key[:], claims[i].Message, claims[i].Signature, zip215)
 	}
 	if !batch.VerifyBatchOnly(rand.Reader) {
 		return errors.New("it has a wrong signature")
