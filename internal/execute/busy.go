@@ -2,10 +2,12 @@ package execute
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/execute/replica"
+	"tidewater.example/megablock/internal/execute/schedule"
 	"tidewater.example/megablock/internal/rules/bundle"
 )
 
@@ -89,4 +91,42 @@ func (p *proposal) tooCostly() bundle.Set {
 		return 0
 	}
 	return bundle.Set(0).With(slowest.Part)
+}
+
+const (
+	// Legs run about three times on a receipt's way: twice to find their purses, and once at the voters. A receipt takes
+	// four block intervals or more, so a costlyLegsPart of one adds under a fifth to it.
+	costlyLegsPart = 5
+	// bystanderMemory is for how long an application's last single counts. The next would otherwise meet the heights that are under way.
+	bystanderMemory = time.Minute
+)
+
+// quotas bounds the bundles of each application whose legs would hold up the users of others. As in [proposal.tooCostly], a slow
+// machine makes none costly. But they are compared with a typical other application, so that floods in two do not excuse each other.
+func (p *proposal) quotas() (quotas schedule.Quotas) {
+	loads := make([]replica.Load, len(p.open.apps))
+	for part, a := range p.open.apps {
+		loads[part] = a.Load()
+	}
+	for _, a := range p.open.apps {
+		cost, waiting := loads[a.Part].Bundle-ampleWork, p.ordering.Waiting.Touching(a.Part)
+		if cost <= 0 || waiting == 0 {
+			continue
+		}
+		calls, hasBystanders := []time.Duration{}, waiting < p.ordering.Waiting.Len()
+		for _, other := range p.open.apps {
+			if other != a && other.IsInUse() {
+				calls = append(calls, loads[other.Part].Call)
+			}
+			hasBystanders = hasBystanders || other != a && time.Since(loads[other.Part].Singles) < bystanderMemory
+		}
+		allowed := p.x.interval() / costlyLegsPart
+		if slices.Sort(calls); len(calls) > 0 {
+			allowed += 2 * calls[(len(calls)-1)/2]
+		}
+		if quota := int(allowed / cost); hasBystanders && quota < waiting {
+			quotas.Set(a.Part, quota)
+		}
+	}
+	return quotas
 }

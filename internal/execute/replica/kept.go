@@ -124,8 +124,14 @@ func (s *session) executeUnlessKept(ctx context.Context, request protocol.Execut
 	s.replica.mu.Unlock()
 	if k == nil || !request.Seal || !k.answers(request) {
 		s.forget(k)
-		return s.execute(ctx, request)
+		began := time.Now()
+		response, err := s.execute(ctx, request)
+		if err == nil {
+			s.replica.noteCall(request, time.Since(began))
+		}
+		return response, err
 	}
+	s.replica.noteCall(request, k.took)
 	results := make([]protocol.Result, 0, len(request.Items))
 	for _, call := range k.calls {
 		results = append(results, call.results...)

@@ -221,7 +221,7 @@ func (s *Scheduler) beginTurn() bool {
 		if next.sieve {
 			size = s.sieveSize
 		}
-		window := s.window(next, next.rank, size)
+		window := s.window(next, next.rank, size, s.limits.Quotas)
 		if len(window) == 0 {
 			next.rank++
 			continue
@@ -231,8 +231,11 @@ func (s *Scheduler) beginTurn() bool {
 		}
 		// An application's oldest bundle leads one turn whatever its payer has done. It may have
 		// been changing only because it stood behind others, and must not starve for that.
-		if first := next.drawn[0]; next.isOldestFirst() && next.used == 0 && s.rank(first) > next.rank && first.Apps&s.slowApps == 0 {
+		if first := next.drawn[0]; next.isOldestFirst() && next.used == 0 && s.rank(first) > next.rank && first.Apps&(s.slowApps|s.limits.Quotas.apps) == 0 {
 			window = slices.Insert(window, 0, &first.Attempt)
+		}
+		for _, a := range window {
+			s.limits.Quotas.take(a.Bundle) // whether or not it settles
 		}
 		s.servedOldest = s.servedOldest || next.isOldestFirst()
 		s.common.closed = true // unless its turn goes well
@@ -316,8 +319,8 @@ func (s *Scheduler) mayGo(l *line) bool {
 }
 
 // window returns the first bundles of a line that stand no further back than a rank: as
-// many as make up a size, and at least one if it has any.
-func (s *Scheduler) window(l *line, most rank, size int) (window []*bundle.Attempt) {
+// many as make up a size, and at least one if it has any within the quotas.
+func (s *Scheduler) window(l *line, most rank, size int, quotas Quotas) (window []*bundle.Attempt) {
 	kept, i := 0, 0
 	for ; kept-len(window) < horizon && (i < len(l.drawn) || s.draw(l)); i++ {
 		j := l.drawn[i]
@@ -325,7 +328,7 @@ func (s *Scheduler) window(l *line, most rank, size int) (window []*bundle.Attem
 		if rank == done || rank == overrun && l != s.retries || rank == ofSlowPayer && l.sieve {
 			continue
 		}
-		if rank <= most {
+		if rank <= most && s.fits(l, j.Bundle, &quotas) {
 			if size -= j.Cost; size < 0 && len(window) > 0 {
 				break
 			}
@@ -416,7 +419,9 @@ func (s *Scheduler) Observe(pass Pass, replies []Reply, elapsed time.Duration) {
 }
 
 func (s *Scheduler) hasUsualBundles() bool {
-	return slices.ContainsFunc(s.lines, func(l *line) bool { return l.rank == usual && s.mayGo(l) && len(s.window(l, usual, 0)) > 0 })
+	return slices.ContainsFunc(s.lines, func(l *line) bool {
+		return l.rank == usual && s.mayGo(l) && len(s.window(l, usual, 0, s.limits.Quotas)) > 0
+	})
 }
 
 // endTurn sizes the next windows by what this one settled, and judges whether that was
@@ -507,6 +512,6 @@ func (s *Scheduler) Overruns() (positions []format.Position) {
 func (s *Scheduler) Full() bool {
 	return len(s.Transcript()) < s.waiting && slices.ContainsFunc(s.lines, func(l *line) bool {
 		counts := l.sieve && !l.isSpare() || l != s.retries && l.app&s.sieved == 0 && !l.closed && !l.wasted
-		return counts && len(s.window(l, ofSlowApp, 0)) > 0
+		return counts && len(s.window(l, ofSlowApp, 0, Quotas{})) > 0
 	})
 }

@@ -342,3 +342,24 @@ func TestAFalseOverrunDoesNotWaitBehindTheTrueOnesOfOtherApplications(t *testing
 		t.Errorf("%d bundles are listed", listed)
 	}
 }
+
+func TestAQuotaServesTheOldestAndTheLightestAndHoldsUpNoOtherApplication(t *testing.T) {
+	w := newWorld()
+	w.quotas.Set(0, 1)
+	flood := w.send(1, 100, "a:10ms b")
+	w.decide()
+	light := w.send(2, 1, "a b")
+	for range 8 {
+		others := w.send(3, 20, "b c")
+		if run := len(w.decide().Run); run != len(others)+1 || !w.hasSettled(others...) || w.took > 25*time.Millisecond {
+			t.Fatalf("%d bundles have settled, in %v", run, w.took)
+		}
+		if !w.below.Manifest.Full {
+			t.Fatal("the door is not told that bundles lack time")
+		}
+		w.send(1, 10, "a:10ms b")
+	}
+	if !w.hasSettled(light...) || !w.hasSettled(flood[:4]...) {
+		t.Error("the light payer or the oldest bundles still wait")
+	}
+}

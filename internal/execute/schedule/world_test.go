@@ -32,6 +32,7 @@ type world struct {
 	salt      uint64
 	callTime  [4]time.Duration
 	stalled   bundle.Set
+	quotas    schedule.Quotas
 	failing   bundle.Set          // their calls end in an error
 	rehearsal schedule.Rehearsal  // for the next height
 	scheduler *schedule.Scheduler // of the last one
@@ -113,7 +114,9 @@ func (w *world) skip(hints format.Manifest) { w.commit(w.order(), &hints, nil) }
 func (w *world) decide() *order.Settlement {
 	ordered := schedule.CutOf([]*format.Batch{{Txs: w.cut}})
 	o := w.order()
-	s := schedule.New(o, everyApp&^w.stalled, w.below, schedule.LimitsFor(interval, ordered, time.Hour))
+	limits := schedule.LimitsFor(interval, ordered, time.Hour)
+	limits.Quotas = w.quotas
+	s := schedule.New(o, everyApp&^w.stalled, w.below, limits)
 	rehearsal := w.rehearsal
 	s.StartFrom(&rehearsal)
 	toys := []toy{{0}, {0}, {0}, {0}}
