@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 	"strings"
@@ -43,6 +44,10 @@ func Main(app App) {
 // costs does not grow with that. See journal/decisions/roofline.md.
 const gcPercent = 200
 
+// ballastBytes are never touched, and let twice as much garbage gather. Most applications keep only a few MiB on the heap, and would
+// be collected several times a second. Each time all their threads must stop, and the height waits for any that has lost its core.
+const ballastBytes = 16 << 20
+
 // Below thriftyMiB of [Options.Memory], that headroom would be much of all that the application may take.
 const thriftyMiB, thriftyGCPercent = 128, 50
 
@@ -58,6 +63,8 @@ func Run(ctx context.Context, app App, args []string) error {
 	if os.Getenv("GOGC") == "" {
 		if debug.SetGCPercent(gcPercent); options.Memory != 0 && options.Memory < thriftyMiB {
 			debug.SetGCPercent(thriftyGCPercent)
+		} else {
+			defer runtime.KeepAlive(make([]byte, ballastBytes))
 		}
 	}
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // The log's reader may end first.
