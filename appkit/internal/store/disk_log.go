@@ -15,15 +15,10 @@ import (
 
 // This file saves and loads the log of changed leaves.
 
-// extendLog adds a segment with the steps that lead to a state, prunes the log, and ingests all
+// extendLog adds the segment that leads to a state, prunes the log, and ingests all
 // that together with w and the tables of the redo log. It also deletes some keys that lie above the segments.
-func (d *disk) extendLog(w *tableWriter, redo []string, to state, steps []wayBack, obsolete [][]byte) error {
-	cells := tableWriter{disk: d, cells: "segment"}
-	added, err := writeSegment(&cells, steps, to.height)
-	if err := errors.Join(err, cells.finish()); err != nil {
-		return errors.Join(err, w.finish())
-	}
-	segments := append(slices.Clip(d.log.segments), added)
+func (d *disk) extendLog(w *tableWriter, redo []string, to state, added writtenSegment, obsolete [][]byte) (err error) {
+	segments := append(slices.Clip(d.log.segments), added.segment)
 	pruned := min(outOfReach(segments, d.currentReach(), d.keep), len(segments)-1)
 	for _, s := range segments[:pruned] {
 		w.write(heightKey(segmentPrefix, s.from()), nil)
@@ -39,7 +34,7 @@ func (d *disk) extendLog(w *tableWriter, redo []string, to state, steps []wayBac
 	if err := w.finish(); err != nil {
 		return err
 	}
-	if paths := slices.Concat(w.paths, redo, shortcuts, cells.paths); pruned == 0 {
+	if paths := slices.Concat(w.paths, redo, shortcuts, added.paths); pruned == 0 {
 		err = d.db.Ingest(context.Background(), paths)
 	} else {
 		old := pebble.KeyRange{Start: []byte{cellPrefix}, End: heightKey(cellPrefix, segments[0].from())}
@@ -157,5 +152,9 @@ func (d *disk) convertUndos(saved state) error {
 		}
 		steps[i], later = newWayBack(state{heightOf(keys[i]), earlier}, later, undo), earlier
 	}
-	return d.extendLog(&tableWriter{disk: d}, nil, saved, steps, keys)
+	added, err := d.writeSegment(steps, saved.height)
+	if err != nil {
+		return err
+	}
+	return d.extendLog(&tableWriter{disk: d}, nil, saved, added, keys)
 }

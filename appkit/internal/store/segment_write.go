@@ -19,6 +19,9 @@ type segmentWriter struct {
 
 	records []record   // of the current region
 	seen    []position // a hash table of each key's last one among those
+
+	changed  []trie.Change // each key once, with its path, sorted
+	inBucket []trie.Change // scratch
 }
 
 // A piece is entries of one step.
@@ -34,8 +37,17 @@ type entry struct {
 	region trie.Region
 }
 
-// writeSegment writes the cells of the steps that lead to a height, and returns their segment.
-func writeSegment(table *tableWriter, steps []wayBack, to format.Height) (*segment, error) {
+// A writtenSegment awaits its place in the log.
+type writtenSegment struct {
+	*segment
+	paths []string // of its tables
+	// changed has the keys that its steps have changed, sorted and without values. Finding them apart would sort each write once more.
+	changed []trie.Change
+}
+
+// writeSegment writes the cells of the steps that lead to a height.
+func (d *disk) writeSegment(steps []wayBack, to format.Height) (writtenSegment, error) {
+	table := &tableWriter{disk: d, cells: "segment"}
 	const leastEntryBytes = 40
 	s, size := &segment{to: to}, 0
 	for _, back := range steps {
@@ -45,11 +57,11 @@ func writeSegment(table *tableWriter, steps []wayBack, to format.Height) (*segme
 	for step, back := range slices.Backward(steps) {
 		for _, data := range back.undo {
 			if err := w.add(piece{step, data}, bucketsOf); err != nil {
-				return nil, err
+				return writtenSegment{}, err
 			}
 		}
 		if err := w.add(piece{step, back.summaries}, parentsOf); err != nil {
-			return nil, err
+			return writtenSegment{}, err
 		}
 	}
 
@@ -63,15 +75,19 @@ func writeSegment(table *tableWriter, steps []wayBack, to format.Height) (*segme
 	var later [trie.Regions][]byte
 	var cells [shortcutCell][]byte
 	sorted := w.sorted()
+	w.changed = make([]trie.Change, 0, len(sorted)/2)
 	for region := range trie.Regions {
 		w.fill(&cells, sorted[:w.counts[region]])
+		trie.SetPaths(w.inBucket)
+		w.changed, w.inBucket = trie.AppendSortedWithin(doubled(w.changed, len(w.inBucket)), w.inBucket, trie.BucketBits), w.inBucket[:0]
 		write(firstCell, region, cells[firstCell])
 		later[region], sorted = bytes.Clone(cells[laterCell]), sorted[w.counts[region]:]
 	}
 	for region := range trie.Regions {
 		write(laterCell, region, later[region])
 	}
-	return s, nil
+	err := table.finish()
+	return writtenSegment{s, table.paths, w.changed}, err
 }
 
 // locatedKeys is how many keys are hashed together.
@@ -142,7 +158,9 @@ func (w *segmentWriter) fill(cells *[shortcutCell][]byte, entries []entry) {
 		}
 		last := w.lastOf(r.key)
 		if *last == 0 {
-			cells[firstCell] = r.append(cells[firstCell])
+			if cells[firstCell] = r.append(cells[firstCell]); e.region >= trie.FirstBucket {
+				w.inBucket = append(w.inBucket, trie.Change{Key: r.key})
+			}
 		} else if w.records[*last-1].step < r.step {
 			cells[laterCell] = r.append(cells[laterCell])
 		}
