@@ -268,6 +268,11 @@ func (s stack) expect(hash uint32) {
 // find is like [layer.find].
 func (s stack) find(hash uint32, key []byte) (value []byte, written bool) {
 	s.expect(hash)
+	return s.search(hash, key)
+}
+
+// search is [stack.find] for a key that has been expected.
+func (s stack) search(hash uint32, key []byte) (value []byte, written bool) {
 	for _, l := range slices.Backward(s) {
 		if value, written = l.find(hash, key); written {
 			break
