@@ -69,3 +69,8 @@ These come from the machines' logs and records. Times are seconds into the first
 - **The audit** probably ran out of time in `trial` itself, which sorts all rows once for each validator under the checker's lock. One such sort takes 1.2 s for 300,000 rows.
 
 **A wrong guess.** Four validators on one machine had shown a calm p99 of 280 ms at 50 ms heights, and we expected 100 to follow.
+
+## The second question
+
+Did the mends of those causes work? They are one pacing rule in place of relief, a catch-up that gets past silent peers, woken validators that decline their turns, and a successor whose wait begins anew.
+Each was ranked in fake time, on a model of the slow hosts. Only the real hosts can say whether that model was right, and whether 50 ms heights now take effect. The same cluster runs `onset.json` once more.
