@@ -147,7 +147,8 @@ func (g *guard) attempt(f *flight) {
 	if f.tries == 0 {
 		endpoint = g.router.first(f.kind(), f.Route.Entry, g.hedger.isSlow(f.footprint, g.interval(), g.now), g.now)
 	} else {
-		endpoint = g.router.next(f.kind(), g.now, f.unheard, f.fresh, func(e int) bool { return e != f.endpoint }, anyone)
+		other := func(e int) bool { return e != f.endpoint }
+		endpoint = g.router.next(f.kind(), g.now, g.router.sparing(f.tries, f.unheard), g.router.sparing(f.tries, other), f.unheard, f.fresh, other, anyone)
 	}
 	if endpoint == none {
 		g.remind(f, f.Route.Retry.rest(g.now.Sub(f.launched)))
@@ -324,7 +325,7 @@ func (g *guard) hedge(f *flight, why verdict) bool {
 	if f.tries >= f.Route.Retry.Tries || !g.hedger.allow(f.kind(), why, f.tries, g.now) {
 		return false
 	}
-	endpoint := g.router.next(f.kind(), g.now, f.unheard, f.fresh)
+	endpoint := g.router.next(f.kind(), g.now, g.router.sparing(f.tries, f.unheard), g.router.sparing(f.tries, f.fresh))
 	if endpoint == none {
 		return false
 	}

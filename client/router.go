@@ -93,6 +93,9 @@ type member struct {
 	// does not send the traffic far away.
 	trips  [2]time.Duration
 	unwell bool // it is behind or busy, or lacks an application, by its own word
+	// spared means that it is unwell, and that some honest validator is not. The quorum may be waiting for it,
+	// and the others then seem late. To turn to it would feed the very backlog that they are late with.
+	spared bool
 
 	sample sample    // for the next survey
 	lostAt time.Time // when a survey last found that its lane does not deliver
@@ -220,6 +223,15 @@ func (r *router) first(k kind, entry []int, scouts bool, now time.Time) int {
 
 func anyone(int) bool { return true }
 
+// sparingTries is for how many of a submission's attempts the spared are left out. The one honest
+// validator that is well may have a lane that does not deliver.
+const sparingTries = maxHedgedTries / 2
+
+// sparing narrows a choice for [router.next] to those that are not spared.
+func (r *router) sparing(tries int, choice func(int) bool) func(int) bool {
+	return func(e int) bool { return (tries >= sparingTries || !r.members[e].spared) && choice(e) }
+}
+
 // next picks the endpoint for a later attempt, from the first of the choices that leaves
 // any, or none. It takes a silent one only if none of the choices leaves another.
 func (r *router) next(k kind, now time.Time, choices ...func(endpoint int) bool) int {
@@ -281,12 +293,23 @@ func (r *router) rank(now time.Time) {
 	r.stale = false
 	order := r.eligible(r.everyone, now, func(e int) bool { return !r.members[e].silent(now) })
 	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(r.members[a].latency(), r.members[b].latency()) })
+	var well int64
+	for _, e := range order {
+		if !r.members[e].unwell {
+			well += r.members[e].power
+		}
+	}
+	for e := range r.members {
+		r.members[e].spared = r.members[e].unwell && well > r.totalPower/3
+	}
 	for k := range kinds {
 		ranked := r.near[k][:0]
 		for _, e := range order {
 			penalty := &r.members[e].penalty[k]
 			*penalty = max(0, *penalty-elapsed.Seconds()/memory.Seconds())
-			ranked = append(ranked, candidate{e, math.Exp2(-*penalty)})
+			if !r.members[e].spared {
+				ranked = append(ranked, candidate{e, math.Exp2(-*penalty)})
+			}
 		}
 		r.near[k] = r.nearest(ranked)
 	}

@@ -382,3 +382,21 @@ func TestAnEndpointThatIsDownIsProbedBetweenSurveysAndEverMoreSeldom(t *testing.
 		t.Errorf("%d probes in the first second, and %d in six later ones", early, b.probes)
 	}
 }
+
+// The quorum needs the busy one, so the others are late with all that they are given.
+func TestABusyValidatorIsSparedWhileAnHonestOneIsWell(t *testing.T) {
+	b := newRig(4)
+	b.statuses[0].Busy = true
+	b.run(time.Second, 1000, nil)
+	late := func(endpoint int) bool { return endpoint == 0 }
+	if share := b.run(5*time.Second, 1000, late)[0]; share > 0.01 {
+		t.Errorf("it gets %.2f of the first attempts", share)
+	}
+	if hedge, last := b.next(singles, b.now, b.sparing(1, late)), b.next(singles, b.now, b.sparing(sparingTries, late)); hedge != none || last != 0 {
+		t.Errorf("once all others have a submission, it goes to %d, and in the end to %d", hedge, last)
+	}
+	b.statuses[1].Busy, b.statuses[2].Busy = true, true
+	if share := b.run(5*time.Second, 1000, late)[3]; share > 0.2 {
+		t.Errorf("a liar that alone is well gets %.2f", share)
+	}
+}
