@@ -9,6 +9,8 @@ const (
 	drift = 32
 	// fewRanges come in about one round trip.
 	fewRanges = 16
+	// leastOpen missing ranges may be on their way however slowly they come.
+	leastOpen = 2
 )
 
 // A Want asks for a range as it is at a height. Unless Since is zero, the copy has it as it was then, and needs only the net writes.
@@ -20,17 +22,21 @@ type Want struct {
 // A Plan says what to keep of the ranges that a copy holds, and what to fetch next.
 //
 //  1. While any range is missing, the target follows the chain, so peers serve only heights that are cheap for them.
-//  2. Meanwhile a range is renewed once it is half as old as the peers' logs reach. So a fetch may outlast those logs.
+//  2. Meanwhile a range is renewed once it is half as old as the peers' logs reach, or sooner if ranges come late. So a fetch may outlast those logs.
 //     One missing range is always on its way, so renewals cannot take the whole link.
 //  3. Once none is missing the target stays, and the oldest ranges reach it first.
 //  4. If the peers no longer have the writes since some height, all ranges that are as old are missing again. If those are few, the target
 //     stays for them. Over a slow link, to move it would let the other ranges expire in turn, for ever.
+//  5. Fewer missing ranges are sought at once if one takes over an eighth of that reach. They would otherwise grow old while they queue for the link.
 type Plan struct {
 	parts   Map[holding]
 	target  format.Height
 	reach   format.Height // of the peers' logs, as far as is known
 	floor   format.Height // ranges up to this height are of no use
 	missing int           // the open wants for missing ranges
+	most    int           // how many of those there may be
+	newest  format.Height // as last told
+	late    format.Height // by how much more than [drift] whole ranges have lately been behind that when they came
 	expired bool          // the writes for some range were gone
 	bits    int           // of the last range that came whole
 }
@@ -43,7 +49,7 @@ type holding struct {
 // Begin plans to reach a height, or the newest that the copy holds any range of. Ranges up to the height of floor count as missing.
 // Reach is a first guess at how many heights the peers' logs have.
 func Begin(held Map[format.Height], floor, target, reach format.Height) *Plan {
-	p := &Plan{target: target, reach: reach, floor: floor}
+	p := &Plan{target: target, reach: reach, floor: floor, most: leastOpen}
 	var add func(Range, format.Height)
 	add = func(r Range, height format.Height) {
 		if r.Bits >= leastBits {
@@ -83,6 +89,7 @@ func (p *Plan) Done() bool {
 // The caller ends each want with [Plan.Served], [Plan.TooLarge] or [Plan.Gone].
 func (p *Plan) Next(newest format.Height) (_ Want, ok bool) {
 	var missing, oldest *Part[holding]
+	p.newest = newest
 	for i := range p.parts {
 		switch part := &p.parts[i]; {
 		case part.Value.asked:
@@ -102,9 +109,9 @@ func (p *Plan) Next(newest format.Height) (_ Want, ok bool) {
 	}
 	var w Want
 	switch {
-	case oldest != nil && (missing == nil || p.target-oldest.Value.height > max(p.reach/2, drift) && p.missing > 0):
+	case oldest != nil && (missing == nil || p.target-oldest.Value.height > max(p.reach/2-min(2*p.late, p.reach/2), drift) && p.missing > 0):
 		w, oldest.Value.asked = Want{oldest.Range, p.target, oldest.Value.height}, true
-	case missing != nil:
+	case missing != nil && p.missing < p.most:
 		w, missing.Value.asked = Want{Range: missing.Range, Height: p.target}, true
 		p.missing++
 	default:
@@ -125,7 +132,12 @@ func (p *Plan) end(w Want) *holding {
 // Served notes that the copy now has a range as it was wanted.
 func (p *Plan) Served(w Want) {
 	if p.end(w).height = w.Height; w.Since == 0 {
-		p.bits = w.Bits
+		p.bits, p.late = w.Bits, max(max(p.newest, w.Height+drift)-w.Height-drift, p.late-p.late/8-min(p.late, 1))
+		if p.late > p.reach/8 {
+			p.most = max(p.most-1, leastOpen)
+		} else if p.late <= p.reach/16 {
+			p.most = min(p.most+1, fewRanges)
+		}
 	}
 }
 

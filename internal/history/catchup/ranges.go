@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -134,6 +135,7 @@ type courier struct {
 	detoured     bool
 	liars        sync.Map // of mesh.Peer. Blame would end long before a large state has come.
 	stalled      <-chan time.Time
+	writesBytes  atomic.Int64 // of the last net writes that came
 }
 
 // follow returns once a plan is done, or with [errReplan].
@@ -294,6 +296,9 @@ func (c *courier) importRange(seeking context.Context, a arrival, certify func()
 		return false, errGone // Every honest range would be taken for a lie.
 	}
 	peers, q := c.source.peers, request{kind: kindRange, part: c.part, height: a.Height, within: a.Range, since: a.Since}
+	if a.Since != 0 { // Taken for whole ranges, small renewals would go one at a time.
+		q.bytes = int(c.writesBytes.Load())
+	}
 	tried := slices.DeleteFunc(peers.others(), func(peer mesh.Peer) bool {
 		_, lied := c.liars.Load(peer)
 		return !lied || a.beside != nil
@@ -308,6 +313,9 @@ func (c *courier) importRange(seeking context.Context, a arrival, certify func()
 			return false, err
 		}
 		if tooLarge, err = c.app.ImportRange(c.ctx, a.Want, sub.Root, data); !errors.Is(err, protocol.ErrBadChunk) {
+			if a.Since != 0 && !tooLarge {
+				c.writesBytes.Store(int64(len(data)))
+			}
 			return tooLarge, err
 		}
 		peers.blame(peer, lied("it is not a range of height %d: %w", a.Height, err))

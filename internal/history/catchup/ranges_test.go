@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -140,13 +141,17 @@ func TestATargetThatMovesSkipsNoResultsThatNoPeerSupplies(t *testing.T) {
 	}
 }
 
-// A homecoming is a wiped validator at the end of a link, on a chain with a height each second. Its peers' state is only a size.
+// A homecoming is a wiped validator at the end of a link, on a chain with a height each second, or each interval. Its peers' state is only a size.
 type homecoming struct {
 	scriptedNetwork
 	protocol.Application
 	validators, liars, stallers int
 	stateBytes, rate            int
 	crashes                     bool // once, half way
+	// The net writes take writtenBytes a height, and the peers' logs have reach heights.
+	writtenBytes int
+	reach        format.Height
+	interval     time.Duration
 
 	link   *catchuptest.Link
 	newest atomic.Uint64
@@ -156,17 +161,13 @@ type homecoming struct {
 	imported int
 }
 
-const (
-	// The net writes take writtenBytes a height, and the peers' logs have logReach heights.
-	writtenBytes, logReach = 200_000, 600
-	rangeBytes             = 3 << 20
-)
+const rangeBytes = 3 << 20
 
 func (h *homecoming) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, message []byte) ([]byte, error) {
 	q, reply := must.Get(parseRequest(message)), page{oldest: 1, payload: []byte{1}}
 	bytes := h.stateBytes >> q.within.Bits
 	if q.since > 0 {
-		bytes = min(bytes, int(q.height-q.since)*writtenBytes>>q.within.Bits)
+		bytes = min(bytes, int(q.height-q.since)*h.writtenBytes>>q.within.Bits)
 	}
 	switch {
 	case int(to) <= h.stallers:
@@ -175,7 +176,7 @@ func (h *homecoming) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, messa
 		reply, bytes = page{verdict: notYet}, 0
 	case int(to) <= h.stallers+h.liars:
 		reply.payload, bytes = []byte{0}, min(bytes, rangeBytes)
-	case q.since > 0 && q.since+logReach < format.Height(h.newest.Load()):
+	case q.since > 0 && q.since+h.reach < format.Height(h.newest.Load()):
 		reply, bytes = page{verdict: gone}, 0
 	case bytes > rangeBytes:
 		reply.payload, bytes = []byte{2}, 0
@@ -196,7 +197,7 @@ func (*homecoming) Info(context.Context) (protocol.Info, error) {
 func (h *homecoming) HeldRanges(context.Context) (protocol.Held, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return protocol.Held{Ranges: slices.Clone(h.held), Reach: logReach}, nil
+	return protocol.Held{Ranges: slices.Clone(h.held), Reach: h.reach}, nil
 }
 
 func (h *homecoming) ImportRange(_ context.Context, w ranges.Want, _ format.Hash, data []byte) (bool, error) {
@@ -228,14 +229,17 @@ func (h *homecoming) CommitRanges(_ context.Context, height format.Height, _ for
 func TestAWipedCopyReturnsInLittleMoreThanItsStateDividedByItsLink(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	const stateBytes = 1 << 30
 	for _, h := range []*homecoming{
 		{validators: 4, rate: 40e6},
 		{validators: 7, rate: 10e6, liars: 2},
 		{validators: 7, rate: 10e6, stallers: 2, crashes: true},
 		{validators: 4, rate: 1.25e6}, // It takes half as long again as the logs reach.
 		{validators: 25, rate: 1.25e6, liars: 4, stallers: 4, crashes: true},
+		// A dozen ranges take two thirds as long as the logs reach.
+		{validators: 4, rate: 1.5e6, stateBytes: 160 << 20, writtenBytes: 1500, reach: 600, interval: 50 * time.Millisecond},
+		{validators: 4, rate: 1.5e6, stateBytes: 320 << 20, writtenBytes: 1500, reach: 600, interval: 50 * time.Millisecond, liars: 1, crashes: true},
 	} {
+		h.stateBytes, h.writtenBytes, h.reach = cmp.Or(h.stateBytes, 1<<30), cmp.Or(h.writtenBytes, 200_000), cmp.Or(h.reach, 600)
 		t.Run(fmt.Sprintf("%d validators, %d liars, %d stallers, %d bytes a second", h.validators, h.liars, h.stallers, h.rate), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				g := historytest.Genesis(h.validators, 1, window)
@@ -248,9 +252,9 @@ func TestAWipedCopyReturnsInLittleMoreThanItsStateDividedByItsLink(t *testing.T)
 				for range 20 {
 					grow()
 				}
-				floor := time.Duration(math.Round(stateBytes/float64(h.rate))) * time.Second
+				floor := time.Duration(math.Round(float64(h.stateBytes)/float64(h.rate))) * time.Second
 				ctx, cancel := context.WithTimeout(t.Context(), 3*floor)
-				h.stateBytes, h.held, h.link = stateBytes, ranges.Uniform[format.Height](0), catchuptest.NewLink(t.Context(), h.rate, h.validators)
+				h.held, h.link = ranges.Uniform[format.Height](0), catchuptest.NewLink(t.Context(), h.rate, h.validators)
 				s := New(Config{Genesis: g, Network: h, History: store, Log: log, Engine: newEngine(), Snapshots: true})
 				defer s.replay.close()
 				var restoring sync.WaitGroup
@@ -266,7 +270,7 @@ func TestAWipedCopyReturnsInLittleMoreThanItsStateDividedByItsLink(t *testing.T)
 						t.Errorf("restored: %t, %v", restored, err)
 					}
 				})
-				for wait.Sleep(ctx, time.Second) {
+				for wait.Sleep(ctx, cmp.Or(h.interval, time.Second)) {
 					grow()
 				}
 				restoring.Wait()
