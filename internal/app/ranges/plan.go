@@ -111,7 +111,7 @@ func (p *Plan) Next(newest format.Height) (_ Want, ok bool) {
 	switch {
 	case oldest != nil && (missing == nil || p.target-oldest.Value.height > max(p.reach/2-min(2*p.late, p.reach/2), drift) && p.missing > 0):
 		w, oldest.Value.asked = Want{oldest.Range, p.target, oldest.Value.height}, true
-	case missing != nil && p.missing < p.most:
+	case missing != nil && (p.missing < p.most || len(p.parts) == 1<<leastBits): // A small state comes at once.
 		w, missing.Value.asked = Want{Range: missing.Range, Height: p.target}, true
 		p.missing++
 	default:
