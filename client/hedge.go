@@ -194,8 +194,11 @@ func (h *hedger) isSlow(f footprint, blockInterval time.Duration, now time.Time)
 	return !h.overtaken(f, now.Add(-promptWithin(blockInterval)))
 }
 
+// usualHeight is what heights take under load or beside a fault, however short their interval.
+const usualHeight = 125 * time.Millisecond
+
 func promptWithin(blockInterval time.Duration) time.Duration {
-	return spread + 2*blockInterval + 2*slack
+	return spread + 2*max(blockInterval, usualHeight) + 2*slack
 }
 
 func (h *hedger) isFlowing(now time.Time) bool {
