@@ -45,3 +45,11 @@ It hedged after a fixed second, to any node, and avoided the loser for 10 s. The
 | And it goes to a near node; a node that is overtaken is avoided at once, and for longer each time | **345** | 1,635 | 800 |
 
 A stall of 1 s now costs 3% more attempts over 15 s, where it cost none. It still has no surveys, scouts or probes: a browser sends too little for those to pay.
+
+## A withholder in a slow network
+
+A client sends no copies while all receipts are late and the attempt's own stream brings late ones, since that is what overload looks like. "Late" was 400 ms and two intervals, so an interval of 50 ms made it 500.
+A network beside withholders is slower than that, and `TestAWithholderLosesItsClientsWithinTheFirstPercent` went from a p99 of 590 ms to 2,770 and 3,650. The bound is 650 ms again.
+
+**Beyond it the weakness remains.** In the same model at a latency of 800 ms, what a withholder is given in its first 2 s takes 3.1 s, since a patient client surveys nothing. Surveying all the same made that 1.5 s, but then finds an overloaded validator's queue lost, and sends copies into the overload.
+Ending the patience once a stream has stopped while others go on gained nothing, and also sent copies.

@@ -124,3 +124,41 @@ So a strained validator that has lately fallen behind now asks proposers to cut 
 | **While a strained validator has trailed within a minute** | Chosen. Its cost is that one bad machine, or one liar, takes the gain of short heights from all. |
 
 [One run](../runs/starved-voters.md) at 30,000 a second shows that relief works there: heights took 117 ms, the starved validator stayed at the tip, and `needed` had a p99 of 770 ms. At 45,000 on a slower host its core was too little even for those heights.
+
+## What a starved validator was still given
+
+These are runs on one quiet virtual machine with 32 AMD EPYC cores, at an interval of 50 ms, before the first change below. The yardstick was 76 to 88 µs.
+
+| Workload | Seconds that cores waited for the host | p99 in ms, by phase | Verdict |
+|---|---|---|---|
+| `trailing.json` | 245 | 875, 11,200, 26,000, 4,700 | failed |
+| | 1 | 525, 670, 720, 384 | passed |
+| `trailing.json --rate 45000` | 11 | 482, 1,720, 1,650, 476 | under 2 s |
+| `starved.json` | 18 | 4,180, 1,185 | failed |
+| | 25 | 825, 775 | passed |
+| | 86 | 1,165, 880 | passed |
+
+**Clients turned to the one validator that could not serve them.** In the first run it admitted 118,000 transactions while the quorum needed it, against 344 in the second, and its node took 0.70 of its core, against 0.45.
+Once everyone waits for it, all other validators seem late, and are penalised down to a 256th of their weight. The circle of near endpoints then widens until it reaches the busy one, whose weight is whole.
+A second copy went there too, since nobody else was left. The Go client now leaves out a validator that calls itself busy, for a submission's first four attempts, while over a third of the power is well.
+That third has an honest member, so liars that alone claim to be well cannot draw the traffic. The TypeScript client is unchanged.
+
+**A lag was counted in intervals.** A node jumped once it trailed by 8 s, reckoned as so many heights of the nominal interval. But heights are longest just when nodes fall behind. At 250,000 a second among 100 they took 580 ms, and a starved validator
+went on for a minute, in which it fetched 1.5 GB beside the 2.7 that it was sent, and applied 64 heights. At 50 ms the bound was 160 heights, which probably explains the 30 s before an earlier validator's jump.
+The bound now goes by the times in the certificates. Its gain was not measured.
+
+**A fetched certificate took 3.7 to 4.7 ms to check** among 100 validators, which at twenty heights a second is a twelfth of a core just to stay level. With the vector code it takes 1.1 to 1.2 ms under IFMA, and as long as before under AVX2 (`BenchmarkVerify100`).
+
+### Where one core goes
+
+This is a profile of the starved core in `trailing.json` while the quorum needed it, on a crowded Intel machine. Nothing in it is large, which is why no cut of its work was made.
+
+| Share | Work |
+|---|---|
+| 14% each | The applications' execution, and their hashing and commits |
+| 12% | Signatures |
+| 8% each | The applications' saves, and the clients that it should not have had |
+| 7% | Ordering and rows |
+| 5% each | Reading and parsing batches, and results with their roots |
+| 2% | The index of histories |
+| 25% | The runtimes, local sockets, and all that is under 2% |
