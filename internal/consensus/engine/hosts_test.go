@@ -14,7 +14,7 @@ import (
 var (
 	surveySize     = flag.Int("pace-validators", 0, "how many validators TestSurveyOfThePace has; with none it is skipped")
 	surveySeed     = flag.Uint64("pace-seed", 1, "draws its hosts")
-	surveyGaps     = flag.Bool("pace-gaps", false, "has it list the slow heights in calm, and end there")
+	surveyGaps     = flag.Bool("pace-gaps", false, "has it list the slow heights")
 	surveyInterval = flag.Duration("pace-interval", shortInterval, "its block interval")
 )
 
@@ -78,7 +78,7 @@ func (r *rig) survey(length time.Duration) string {
 		flights, rounds = append(flights, h.decided.Sub(h.began)), rounds+h.round
 	}
 	for i := 1; i < len(heights); i++ {
-		if h, below := heights[i], heights[i-1]; *surveyGaps && (h.decided.Sub(below.began) > 330*time.Millisecond || h.round > 0) {
+		if h, below := heights[i], heights[i-1]; *surveyGaps && (h.decided.Sub(below.began) > 400*time.Millisecond || h.round > 0) {
 			r.t.Logf("height %d, round %d, by %d (%.2f) after %d and %v: cut after %v, decided %v later", h.height, h.round, h.builder, r.hosts[h.builder].Load().share,
 				below.builder, h.failed, h.began.Sub(below.began).Round(time.Millisecond), h.decided.Sub(h.began).Round(time.Millisecond))
 		}
@@ -100,9 +100,6 @@ func TestSurveyOfThePace(t *testing.T) {
 		r.crowd(dice)
 		r.watch(6 * time.Second)
 		t.Log("calm", r.survey(25*time.Second))
-		if *surveyGaps {
-			return
-		}
 		r.strike(fault{paused: true}, dice.Perm(n)[:(n-1)/3]...)
 		t.Log("edge", r.survey(2*time.Second))
 		t.Log("paused", r.survey(40*time.Second))
