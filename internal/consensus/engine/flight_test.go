@@ -272,3 +272,32 @@ func TestASuccessorHasItsOwnTimeToPropose(t *testing.T) {
 		}
 	})
 }
+
+// Its last proposal reaches one validator, whose prevote the successor's block would need.
+func TestAProposerThatStopsHalfwayThroughAProposalCostsNoRound(t *testing.T) {
+	inRegionsAt(t, shortInterval, 0, []int64{1, 1, 1, 1}, func(t *testing.T, r *rig) {
+		r.work.Store(int64(20 * time.Millisecond))
+		r.watch(2 * time.Second)
+		e := r.seats[0].Engine
+		must.Get(e.Await(t.Context(), e.Newest()/8*8+8))
+		leader := e.proposers.expected(wire.Turn{Height: e.Newest() + contract.Depth})
+		var stopped atomic.Bool
+		r.strike(fault{deaf: true, push: func(p *player, topic mesh.Topic, message []byte) {
+			if stopped.Load() {
+				return
+			} else if stopped.Store(topic == wire.ProposalTopic); stopped.Load() {
+				p.sendTo(p.peers()[:1], topic, message)
+			} else {
+				p.sendTo(p.peers(), topic, message)
+			}
+		}}, leader)
+		for _, h := range r.watch(time.Second) {
+			if h.round > 0 {
+				t.Errorf("height %d took %d rounds", h.height, h.round+1)
+			}
+		}
+		if !stopped.Load() {
+			t.Error("the script has failed: it made no proposal")
+		}
+	})
+}

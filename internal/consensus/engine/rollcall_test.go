@@ -270,20 +270,26 @@ func TestTheNextProposerSoonFindsOneValidatorThatIsAheadAmongAThirdOfLiars(t *te
 	})
 }
 
-// Only the proposer's own vote for a block shows that there is a proposal to ask for.
+// Only those who have voted for a block are asked for its proposal.
 func TestAProposalThatWasMissedIsAskedForBeforeTheHeightIsOverdue(t *testing.T) {
 	onStage(t, 7, func(t *testing.T, s *stage) {
 		first := wire.Turn{Height: 1}
 		proposer, x := s.proposers.of(first), s.proposal(first, nil)
-		s.vote(0, signer.Prevote, x.Block, proposer%6+1)
+		voter := proposer%6 + 1
+		s.vote(0, signer.Prevote, none, voter%6+1)
 		s.pass(repairTick)
 		if asked := s.takeAsked(); len(asked) > 0 {
-			t.Errorf("on another's word it has asked %v", asked)
+			t.Errorf("after a nil vote it has asked %v", asked)
+		}
+		s.vote(0, signer.Prevote, x.Block, voter)
+		s.pass(repairTick)
+		if asked := s.takeAsked(); !slices.Equal(asked, []mesh.Peer{mesh.Peer(voter)}) {
+			t.Errorf("it has asked %v, and not just %d", asked, voter)
 		}
 		s.vote(0, signer.Prevote, x.Block, proposer)
 		s.pass(repairTick)
-		if asked := s.takeAsked(); !slices.Equal(asked, []mesh.Peer{mesh.Peer(proposer)}) {
-			t.Errorf("it has asked %v, and not just %d", asked, proposer)
+		if asked := s.takeAsked(); !slices.Equal(slices.DeleteFunc(asked, func(p mesh.Peer) bool { return int(p) == voter }), []mesh.Peer{mesh.Peer(proposer)}) {
+			t.Errorf("beside the voter it has asked %v, and not just %d", asked, proposer)
 		}
 		check(t, accept(s.Engine, wire.Answer{Proposal: x}))
 		s.pass(repairTick)
