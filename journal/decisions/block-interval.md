@@ -69,3 +69,5 @@ The window stays a minute, which is then 1,200 heights. [The cost of a height](c
 
 We took that default back. [On 100 machines](../runs/heights-in-flight-on-100-machines.md) the heights took 112 ms all the same, and the calm p99 was 530 ms against 418 with an interval of 125.
 At 50 ms [a return over slow links](../bugs/consensus/return-over-slow-links-at-short-heights.md) can also fail to end, and [starved voters](../runs/starved-voters.md) fare worse. It can be the default once those are mended and it wins among 100.
+
+It is the default again, with [another rule for the pace](pace.md). The return that never ended had another cause.

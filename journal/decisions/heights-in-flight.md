@@ -31,12 +31,12 @@ So the p99 falls by about a quarter, for two fifths more CPU at this low rate. *
 
 **Proposals ahead are a loss by themselves,** which we had not expected. A height then takes two trips, and the proposer fills all three places, so each block queues for three such heights.
 The same queue forms in the finished design wherever a precommit takes much longer than the interval, as on a slow disk: a block is decided three such steps after its cut.
-A proposer that put off its cut by the time that its last blocks had waited with a polka should remove that. It is not built.
+A proposer that put off its cut by the time that its last blocks had waited with a polka should remove that. [The pace](pace.md) now does.
 
 ## What was tested
 
 With first prevotes on, the simulation passed over 2,000 seeds here. Some 800 of them have long links, and strike a steady stream of heights at a random moment with restarts, power losses, wipes and old disks. 24 more changed the roster 93 times.
-Of about 1,000 further seeds with long links, two failed: [a return over slow links](../bugs/consensus/return-over-slow-links-at-short-heights.md), which is open.
+Of about 1,000 further seeds with long links, two failed: [a return over slow links](../bugs/consensus/return-over-slow-links-at-short-heights.md), since mended.
 It catches four planted bugs in the new rules within 31 seeds each. The rule that a first polka needs the validator's own verdict has a scripted test only, since no world steals node keys.
 No model covers the choice of round 0's proposer, and nobody but its author has tried to fork the design, halt it or keep a term.
 

@@ -1,0 +1,64 @@
+# The pace of heights
+
+## The problem
+
+[On 100 machines](../runs/heights-in-flight-on-100-machines.md) an interval of 50 ms gave heights of 112 ms, because any one slow validator could ask for longer ones, and some always did.
+With a third paused, blocks queued three deep behind the precommits, and the timeouts grew with that queue. Three rules in two packages decided when to cut: the slot, lingering while idle, and relief.
+The last two slept inside the build, so the engine dated its own cut wrongly and reported the sleep as its build time.
+
+## The decision
+
+The engine alone decides when to cut, in `cutDue`. [The design](../../docs/design/rounds.md#the-pace-of-heights) has the rule. The executor only answers whether a height is worth its cost now.
+Relief takes over a fifth of the power, which is still one validator of four. New networks have 50 ms again.
+
+**The risk that we took.** A few stragglers among 100 now get no longer heights, and may be further behind when a third fails. We rely on quicker catching up for that.
+
+## Ranking the rules
+
+[A model](pace-model.go.txt) has 100 validators in four regions 80 ms apart, with only the three steps of a height. A third of the hosts take 15 to 60% of the time, in lognormal stalls with a median of 15 ms. The proposer has a good host.
+We chose the stalls by eye. With a third paused and 125 ms it gives 554/1,197 and heights of 160 ms, where the machines gave 545/1,165 and 149. Each figure is the mean of three runs of 200 s, and leaves out the client's trips and the lanes' batching.
+
+| p50/p99 in ms, and a height | Calm | 33 paused | 30 paused | Syncs of 50 ms |
+|---|---|---|---|---|
+| Every 125 ms | 264/330, 125 | 554/1,197, 160 | 315/421, 125 | 312/379, 125 |
+| Every 50 ms, three in flight | 229/275, 54 | 572/1,224, 154 | 305/422, 76 | 368/417, 94 |
+| Two in flight | 242/311, 81 | 527/1,142, 197 | 309/439, 107 | 302/370, 105 |
+| Once the parent has its polka | 259/326, 115 | 518/1,125, 226 | 324/448, 143 | 307/374, 115 |
+| Once the height two below has its polka | 231/279, 58 | 571/1,223, 154 | 304/418, 77 | 368/417, 94 |
+| After the precommits' median step | 229/275, 54 | 549/1,191, 160 | 302/416, 78 | 356/413, 94 |
+| **After a tenth more than that** | 229/275, 54 | 538/1,178, 166 | 301/418, 80 | 302/366, 102 |
+| So that the polka is due as the parent is decided | 229/275, 54 | 532/1,177, 170 | 302/416, 79 | 300/360, 95 |
+| No waiting for the parent's decision at all, which a signer cannot allow | 227/267, 50 | 428/976, 50 | 279/372, 50 | 274/315, 50 |
+
+**No pace rescues a paused third on such hosts.** We had expected the queue to matter there, and it is 4% of the p99. That p99 is one needed machine's long stall, and even precommits that waited for nothing would miss 800 ms.
+Three more validators to spare bring it to 420. The pace does matter where the step is steadily slow, as on a slow disk or with a remote signer. Exactly one step is too little, since a queue that has formed then never drains.
+As built it goes by the mean step, with no height counting for over twice the median. The median missed the grant that a slow signer is asked for at one height in eight.
+
+## What each change gains
+
+| Change | Rig | Before | After |
+|---|---|---|---|
+| 50 ms in place of 125 | `trial`, 4 validators 80 ms apart, 10,000 a second, three runs each on a shared machine: calm p99 | 360, 346, 340 | 282, 280, 362 |
+| | The same with one paused | 416, 434, 424 | 364, 358, 438 |
+| | The same: CPU in calm, µs a transaction | 78, 72, 74 | 98, 96, 103 |
+| | `TestBadDay -day 16 -among 100`, two seeds: calm p99 | 460, 445 | 379, 383 |
+| | `TestSurveyOfThePace`, 22 engines, two seeds: calm p99 | 343, 392 | 307, 373 |
+| | The same with a third paused | 767, 608 | 783, 642 |
+| A successor's wait for its proposal begins anew | `TestBadDay -day 16 -fault paused -leaders 1`: onsets with a failed round | 3 of 6, p99 1,790 to 2,280 | 0 of 12, p99 660 to 1,320 |
+| A voter fetches a proposal from any prevoter | 13 engines, whose leader and three others stop with their messages in flight: onsets with a failed round | 31 of 40, mean p99 1,026 | 5 of 40, 627 |
+| A missing transcript is asked of two peers at once | `TestAValidatorThatMissesOneTranscriptGoesOnVoting` | Two heights missed | One |
+
+These were not measured by themselves.
+
+- **A trip leaves out the time for which a polka has waited for its parent.** That had made it about half longer while blocks queued.
+- **A validator that has just caught up declines the first two places for 8 s.** On the machines two woken validators led for 3 s and left batches out. Complaints end only a term, and whoever has just built is the next term's deputy.
+- **A proposer hands on after one build that takes over twice as long as its predecessors'.** The first version went by one predecessor's word, with which a single liar could take half of all heights.
+- **Over 70% of its cores, a validator asks for relief.** At 150,000 a second, 125 ms heights had cost a sixth less CPU.
+
+## What is left
+
+- The gap at a change of proposer is a build, a trip and a verification, or about 85 ms. It comes at every eighth height, and so sets the calm p99.
+- Machines that lose a quarter of their time still build 10 to 35% of the heights in `TestBadDay -day 22`. The engine's rule for a validator that often votes last made no difference there: p99s of 525, 689, 629 and 558 with it, and 641, 751, 507 and 508 without.
+  A stricter comparison of step times would let liars take more terms.
+- Repair serves only the open height. So a proposal that stopped halfway above it can still split round 0, as in most of those 5 of 40.
+- The justification's sync and the record's could be one, for 1.8 ms and a new stored form. The model gains nothing from that.
