@@ -4,18 +4,14 @@ import (
 	"slices"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/rules/order"
 )
 
 // TransactionOf returns the transaction of a receipt, or nil for one that waited and never ran.
 // It reads only the history, so it works whatever the index lacks.
 func (x *Index) TransactionOf(r format.Receipt) (*format.Tx, error) {
 	if r.Ordered != r.Height {
-		left, err := order.ReadLeftover(x.history, r.Ordered, order.Slot{Part: r.Part})
-		if err != nil {
-			return nil, err
-		}
-		return withID(left.Txs, r.ID), nil
+		txs, err := x.lateSegment(r)
+		return withID(txs, r.ID), err
 	}
 	batches, err := x.history.Batches(r.Height)
 	if err != nil {

@@ -111,6 +111,17 @@ func TestEntriesOfOneHeightShareOneParseOfItsTranscript(t *testing.T) {
 	}
 }
 
+func TestEntriesOfALateSegmentShareOneParseOfIt(t *testing.T) {
+	f := newFixture(t, 3, 10)
+	x := must.Get(Open(f.dir, f.store, nil))
+	f.grow(100, 0)
+	f.grow(0)
+	load := func() Entry { return must.Get(x.load(2, posting{place: placeOf(0, 0), batch: noBatch})) }
+	if e := load(); e.Receipt.Ordered != 1 || e.Tx != load().Tx || e.Tx != must.Get(x.TransactionOf(e.Receipt)) {
+		t.Errorf("the segment of height %d is parsed again", e.Receipt.Ordered)
+	}
+}
+
 // BenchmarkWatch is one height of 100,000 payments a second, for 100 streams of 1,000 accounts each. A tenth of all accounts are watched.
 func BenchmarkWatch(b *testing.B) {
 	f := newFixture(b, 3, 1_000_000)
