@@ -73,13 +73,14 @@ func (a *assembler) addLeg(tx *format.Tx, r format.Receipt, leg int) error {
 	if err != nil {
 		return err
 	}
+	request, isRequest := machine.ParseRequest(call)
 	for i, event := range events[1:] {
 		run, ran := machine.Runs.Parse(event)
 		if !ran {
 			continue
 		}
 		t := included{Run: run, Envelope: tx.ID, CumulativeGas: b.GasUsed + run.Gas, FirstLog: b.logs}
-		if request, ok := machine.ParseRequest(call); ok {
+		if isRequest {
 			t.Tx = types.NewTx(&types.DynamicFeeTx{ChainID: new(big.Int).SetUint64(a.chain), Nonce: run.Nonce, Gas: run.Gas, To: request.To, Data: request.Data})
 			t.Hash = crypto.Keccak256Hash(tx.ID[:], []byte{byte(leg)})
 		} else if i >= len(call.Args) {

@@ -68,10 +68,13 @@ func (g *Gateway) enter(w *waiting, nonce uint64) (err error) {
 	// heard of one during the reads, either they show the transaction, or the pool will hear.
 	for overtaken := true; overtaken; {
 		heard := g.newest().Latest
-		at, placeErr := g.index.placeOf(w.Tx.Hash())
-		indexed, nonceErr := g.index.nonceOf(w.From)
+		var at *place
+		indexed, readErr := g.index.nonceOf(w.From)
+		if readErr == nil && w.Tx.Nonce() < indexed { // Otherwise no block has it.
+			at, readErr = g.index.placeOf(w.Tx.Hash())
+		}
 		g.withPool(func(p *pool) {
-			switch err, overtaken = errors.Join(placeErr, nonceErr), g.tip.Latest != heard; {
+			switch err, overtaken = readErr, g.tip.Latest != heard; {
 			case err != nil, overtaken, p.byHash[w.Tx.Hash()] != nil:
 			case at != nil:
 				g.drop(w, nil)
