@@ -28,6 +28,7 @@ func TestTheDebianPackageInstallsANodeThatSettlesABundle(t *testing.T) {
 	WantText(t, tool(t, filepath.Join(root, "usr/bin/megablock"), "dev", "--once", "--validators", "2"), "applied")
 	WantText(t, tool(t, filepath.Join(root, "usr/bin/megablock"), "dev", "--once", "--validators", "1", "--evm", "1", "--json"), "chain_id")
 	WantText(t, ReadFile(t, filepath.Join(root, "usr/share/doc/megablock/evm/COPYING.LESSER")), "LESSER GENERAL PUBLIC LICENSE")
+	WantText(t, ReadFile(t, filepath.Join(root, "usr/share/doc/megablock/evm/LIBRARIES")), "==== github.com/cockroachdb/pebble", "==== gitlab.com/yawning/secp256k1-voi")
 
 	dpkg("--purge", "megablock")
 	if home, err := os.Stat(filepath.Join(root, "var/lib/megablock")); err != nil || home.Mode().Perm() != 0o700 {
