@@ -103,6 +103,7 @@ type Host struct {
 	inSpareTime func(work func())
 	// Anyone may send a query that hangs, so those must not crowd out executions.
 	executions, queries running
+	preparing           chan struct{} // has a token for each goroutine in [App.Ahead]
 }
 
 var _ protocol.Application = (*Host)(nil)
@@ -143,6 +144,7 @@ func Open(app App, options Options) (*Host, error) {
 		inSpareTime: func(work func()) { work() },
 		executions:  make(running, maxRunning),
 		queries:     make(running, maxRunning),
+		preparing:   make(chan struct{}, max(1, workersDuring())),
 	}
 	var err error
 	if described := app.Describe(); described != nil {

@@ -18,15 +18,29 @@ func (h *Host) prepare(ctx context.Context, items []protocol.Item, workers int) 
 	var all sync.WaitGroup
 	for range min(workers, len(items)) {
 		all.Go(func() {
-			defer func() { _ = recover() }() // The leg will meet the same panic, and be rejected for it.
 			for i := taken.Add(1) - 1; i < int64(len(items)) && ctx.Err() == nil; i = taken.Add(1) - 1 {
-				for _, leg := range items[i].Legs {
-					h.app.Ahead(leg.Call)
-				}
+				h.prepareItem(ctx, &items[i])
 			}
 		})
 	}
 	all.Wait()
+}
+
+// prepareItem waits its turn among all who prepare. Go has no priorities, so with more of them than spare
+// threads the goroutine that executes would wait for up to 10 ms each time that it woke.
+func (h *Host) prepareItem(ctx context.Context, item *protocol.Item) {
+	select {
+	case h.preparing <- struct{}{}:
+	case <-ctx.Done():
+		return
+	}
+	defer func() {
+		<-h.preparing
+		_ = recover() // The leg will meet the same panic, and be rejected for it.
+	}()
+	for _, leg := range item.Legs {
+		h.app.Ahead(leg.Call)
+	}
 }
 
 // Calls that wait in the lanes may never run, so they get half of the threads. Calls that are

@@ -1,8 +1,12 @@
 package appkit
 
 import (
+	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
@@ -28,6 +32,28 @@ func TestAheadHearsOfWaitingCallsAndItsPanicHarmsNothing(t *testing.T) {
 			t.Errorf("it has not heard of %s", item.Legs[0].Call)
 		}
 	}
+}
+
+func TestAheadLeavesAThreadToTheExecution(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var inside atomic.Int64
+		app, release := newTallyApp(t).App, make(chan struct{})
+		app.Ahead = func([]byte) {
+			inside.Add(1)
+			<-release
+		}
+		host := noError(Open(app, tallyOptions()))
+		defer host.Close()
+		threads := runtime.GOMAXPROCS(0)
+		items := slices.Repeat([]protocol.Item{itemOf(1, "add")}, 2*threads)
+		noError(host.Execute(t.Context(), protocol.ExecuteRequest{Parent: noError(host.Info(t.Context())).Version, Height: 1, Items: items}))
+		go host.Expect(t.Context(), items)
+		if synctest.Wait(); int(inside.Load()) != max(1, threads-1) {
+			t.Errorf("%d goroutines prepare calls, on %d threads", inside.Load(), threads)
+		}
+		close(release)
+		synctest.Wait()
+	})
 }
 
 func TestAnApplicationCanRaiseItsMeter(t *testing.T) {
