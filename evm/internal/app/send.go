@@ -35,9 +35,7 @@ func recoverAhead(encoded []byte) {
 	}
 	call, _ := format.ParseCall(encoded)
 	for _, raw := range sentIn(call.Args) {
-		if tx, err := machine.Read(raw); err == nil {
-			_, _ = tx.Message()
-		}
+		machine.ReadAhead(raw)
 	}
 }
 

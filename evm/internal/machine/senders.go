@@ -75,6 +75,20 @@ func Read(raw []byte) (Sent, error) {
 	if sent, ok := sents.Peek(key); ok {
 		return sent, nil
 	}
+	return readAnew(key, raw)
+}
+
+// ReadAhead has a transaction decoded and its sender recovered. It leaves one that another goroutine has begun, since
+// waiting for that would keep the two in step for the rest of an envelope, with one of them idle.
+func ReadAhead(raw []byte) {
+	if key := sha256.Sum256(raw); !sents.Contains(key) {
+		if sent, err := readAnew(key, raw); err == nil {
+			_, _ = sent.Message()
+		}
+	}
+}
+
+func readAnew(key [sha256.Size]byte, raw []byte) (Sent, error) {
 	tx, err := Decode(raw)
 	if err != nil {
 		return Sent{}, err
