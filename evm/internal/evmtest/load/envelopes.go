@@ -113,7 +113,7 @@ func bystander(c *client.Client) {
 					continue
 				}
 				legs := []format.Leg{envelope("bankA", 16_000_000, newWallet(owner.Chain).Sign(&desk, 16_000_000, burn(15_900_000)))}
-				if *flood == "bundles" {
+				if *flood == "bundles" || *flood == "both" && i%2 == 0 {
 					legs = []format.Leg{evm.Call("bankA", evm.Address(desk), format.Bytes(burn(1_650_000))), client.Leg("bankA", "tick")}
 					legs[0].Call = evm.Padded(legs[0].Call, evm.BytesFor(1_700_000))
 				}

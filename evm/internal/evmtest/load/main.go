@@ -27,7 +27,7 @@ var (
 	instances = flag.Int("instances", 1, "how many of bankA, bankB and so on share the transfers")
 	senders   = flag.Int("senders", 4000, "in each instance")
 	each      = flag.Int("each", 50, "transfers of each sender")
-	flood     = flag.String("flood", "", "measure bankB's wait, while bankA is calm, is paused, or gets singles or bundles that burn gas")
+	flood     = flag.String("flood", "", "measure bankB's wait, while bankA is calm, is paused, or gets singles, bundles or both that burn gas")
 
 	ctx = context.Background()
 )
