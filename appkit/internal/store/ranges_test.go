@@ -301,6 +301,26 @@ func TestServingWritesReadsABoundedPartOfTheLog(t *testing.T) {
 	}
 }
 
+func TestAShortLeapIsServedHoweverMuchHasChangedSince(t *testing.T) {
+	t.Parallel()
+	const valueBytes = 200_000
+	s, peer := open(t, reaching(vfs.NewMem(), 1000)), open(t, reaching(vfs.NewMem(), 1000))
+	for height := range sinceBytes/valueBytes + 10 {
+		writes := model{"hot": fmt.Sprint(height, strings.Repeat("x", valueBytes)), fmt.Sprint(height): "new", fmt.Sprint(height - 2): ""}
+		if commit(t, peer, writes); height == 0 {
+			commit(t, s, writes)
+		}
+		must.Do(peer.saver.save())
+	}
+	want := ranges.Want{Height: 3, Since: 1}
+	data := must.Get(peer.ExportRange(want)).Data
+	if reply := must.Get(trie.ParseRange(rootAt(peer, 3), want.Range, data)); reply.Kind != trie.RangeWrites || len(reply.Changes) != 4 {
+		t.Errorf("two heights have %d writes, in a reply of kind %d", len(reply.Changes), reply.Kind)
+	}
+	must.Get(s.HeldRanges())
+	must.Get(s.ImportRange(want, rootAt(peer, 3), data))
+}
+
 func FuzzRange(f *testing.F) {
 	r := newRangeTrial(f)
 	keys := append(slices.Clone(crowdedKeys()), "absent")

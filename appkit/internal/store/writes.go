@@ -19,6 +19,9 @@ import (
 // groupBits is the length of the prefix of the keys that are merged together.
 const groupBits = trie.BucketBits / 2
 
+// maxLookups take about as long as a reply's share of the log.
+const maxLookups = 1024
+
 // A merge has the steps from one height on, whether or not they are saved.
 type merge struct {
 	ranges.Want
@@ -27,6 +30,10 @@ type merge struct {
 	segments []*segment
 	unsaved  []wayBack
 	end      state // where the last leads; held
+
+	wanted *trie.Reader // of that height
+	// See [merge.appendLaters]: the bytes of the log that it has read in vain, and the keys that it has looked up since.
+	wasted, lookups int
 
 	// Each group uses these anew, since fresh memory would cost more than the merge.
 	cells                 []byte
@@ -90,7 +97,7 @@ func (m *merge) appendGroup(b []byte, r ranges.Range) (_ []byte, err error) {
 	if m.olds, err = m.appendHeld(m.olds[:0], m.Since, m.Height, r); err != nil {
 		return nil, err
 	}
-	if m.laters, err = m.appendHeld(m.laters[:0], m.Height, m.end.height, r); err != nil {
+	if m.laters, err = m.appendLaters(m.laters[:0], r); err != nil {
 		return nil, err
 	}
 	news, changedLater := append(m.records[:0], m.olds...), m.laters
@@ -109,6 +116,28 @@ func (m *merge) appendGroup(b []byte, r ranges.Range) (_ []byte, err error) {
 		}
 	}
 	return b, nil
+}
+
+// appendLaters appends, sorted, what some keys held at the wanted height: at least those of the olds that have changed since.
+// Once the log from there on has proved too long it looks up each, so that few writes are served however much has followed them.
+func (m *merge) appendLaters(to []trie.Change, r ranges.Range) (_ []trie.Change, err error) {
+	if before := m.spent; m.wasted == 0 {
+		laters, err := m.appendHeld(to, m.Height, m.end.height, r)
+		if !errors.Is(err, trie.ErrNoRoom) {
+			return laters, err
+		}
+		m.spent, m.wasted = before, m.spent-before
+	}
+	if m.lookups += len(m.olds); m.lookups > maxLookups {
+		return nil, trie.ErrNoRoom
+	}
+	for _, c := range m.olds {
+		if c.Value, err = m.wanted.Get(c.Key); err != nil {
+			return nil, err
+		}
+		to = append(to, c)
+	}
+	return to, nil
 }
 
 // appendHeld appends, sorted, what those keys of a range held at a height that have changed from there until
