@@ -48,6 +48,21 @@ One trial of four validators, with no delay between them, at 8,000 requests a se
 meanwhile, against 161 ms before and 165 ms after, and the validators spent 127 µs on a transaction against 116. It has not been measured across regions, where
 round trips may hold it below its rate.
 
+### At 20 heights a second
+
+Across regions it was far below its rate, and a wiped validator among 100 was still fetching when a run ended. A height takes 16 requests, and only 24 were open at once. That was half of what the mesh allowed three peers when it was chosen, and the mesh has since allowed four times as many.
+`TestABackfillIsSeveralTimesAsFastAsTheChain` has twelve applications and round trips of 80 ms, in fake time. These are heights a second, each change on top of the last.
+
+| | 4 validators, 50 transactions a height | 25 validators | 4 validators, 1,500 transactions |
+|---|---|---|---|
+| Before | 18 | 18 | 16 |
+| 96 requests at once | 59 | 46 | 25 |
+| 96 MiB a second | 70 | 50 | 49 |
+| Steps of 32 MiB in place of 4 | 68 | 50 | 56 |
+| 32 requests for each of up to eight peers | 68 | 82 | 56 |
+
+Steps of 256 heights gained nothing over 64. One request for all of a height's results would lift the first column, but needs a second way to say that a peer lacks some. Among many validators the next limit is the eight full cuts that may be in memory, or 100 heights a second.
+
 ## A damaged batch
 
 A batch or transcript that a replay cannot read is fetched again, checked against its certificate, and put in the log of late batches. If the peers have pruned

@@ -61,9 +61,36 @@ So where the old way worked, ranges are no quicker, and cost the others no more.
 
 **A thin link and short logs,** once, on four busy cores for all: 2 million accounts in 26 MiB, 1,500 transactions a second, and `--retention 30s`, so the peers' logs reached 30 s. The wiped validator had 40 Mbit/s for its first 110 s.
 Its three large states came in 118, 119 and 146 s, which is four to five times the logs' reach. But it rejoined only after 159 s, against that run's limit of 130, and it fetched 659 MB in all, for states of about 400 MB by arithmetic.
-The excess was not traced. A dozen ranges for each of three applications take about 15 s on that link, which is half of the reach, so renewals may have expired while they waited.
+That arithmetic was wrong. Measured, an account takes 308 bytes in the three applications together, so the states had about 600 MB and the limit should have been 156 s.
 
-**So the goal of 1.3 times the state divided by the link is met only in the model above.** No real run has had more than 3 million accounts, a liar or a crash.
+### A link that the ranges fill
+
+The guess made then was right all the same: a dozen ranges for each application queue for most of a short reach. [thin-return.json](../../workloads/thin-return.json) has 1.5 million accounts (460 MB), a link of 40 Mbit/s, a liar, and a crash after 50 s.
+With `--reads 20s --retention 20s --window 80` the validator was not whole when the link was freed after 125 s. The model then got a case with a reach of 30 s and 1.5 MB/s. These are its times, over state ÷ link, without and with a liar and a crash.
+
+| Change, each on top of the last | Times |
+|---|---|
+| None | 2.5 to 2.8, and 2.3 to over 3 |
+| Renewals tell the scheduler their size. It had taken each for a whole range, and so sent one at a time to a peer. Missing ranges start at three, one more for each that is prompt, and half as many after a late one. A range is renewed sooner while ranges come late. | 1.05 to 1.55 |
+| They start at two | 1.07 to 2.24: the halving and the growth made bursts |
+| One fewer after a late one, and lateness is forgotten slowly | 1.09 to 1.16, and 1.15 to 1.27, in 50 runs each |
+
+With a reach of 20 s, the sizes alone and the limit alone each still gave over 3, and both together 2.1. That reach is only four times what one range takes, and was not pursued.
+Starting at two also made a small state come in four round trips, which failed `TestALiarCannotCutOffRangesThatAreOnTheirWay`. So the limit holds only once a range has been split.
+
+The real run, with `--reads 30s --retention 30s --window 80` on four busy cores, then took **126 s**, which is four times the reach. The state divided by the link is 92 s, or 103 s after what the chain itself takes: 1.37 and 1.22 times. It ran once.
+
+## No genesis for a wiped copy
+
+A genesis of 52 million accounts took 100 s on a quiet machine, and 15 GB. A wiped copy then needed room for that, the ranges and the new state.
+
+| Option | Verdict |
+|---|---|
+| The node says at the start whether a genesis is needed | It does not know until it has heard its peers, and an operator may start the application. |
+| The application waits to be told | Every tool that asks for its root would have to tell it. |
+| **It begins in the background, and reports a root of zeros** | Chosen. The protocol already forbade that root, so the node already retried. The genesis stands still for 30 s after each range, so nothing is lost if the peers go away. |
+
+Only a genesis of over half a million accounts does so, since a smaller one is done before the node has jumped. On a disk with under a quarter free the ranges are also removed as the pages are built. A crash during that step then costs those ranges.
 
 ## Serving
 
@@ -89,5 +116,4 @@ A third, which left out the sync of history before the commit, was caught by non
 
 ## What is left
 
-- A wiped copy still runs its genesis first, which takes about as long as fetching as many accounts at 40 MB/s.
 - The ranges are hashed three times: when they come, at the last renewal, and when the pages are built.
