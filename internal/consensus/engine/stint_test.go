@@ -197,10 +197,11 @@ func TestAKeyThatIsAQuorumByItselfAsksItsPeersAfterAFailBack(t *testing.T) {
 func TestAKeyThatIsAQuorumByItselfTakesNoLossOfMemoryForAnAnswer(t *testing.T) {
 	for name, c := range map[string]struct {
 		powers []int64
-		lose   func(a *arena, first *seat)
+		lose   func(a *arena, first *seat, image *vfs.MemFS) // the image is of the largest peer, from before the move
 	}{
-		"its largest peer is wiped": {[]int64{80, 12, 4, 4}, func(a *arena, _ *seat) { a.seats[1].fs = vfs.NewMem(); a.start(1) }},
-		"it has lost its stints": {[]int64{90, 4, 3, 3}, func(a *arena, first *seat) {
+		"its largest peer is wiped": {[]int64{80, 12, 4, 4}, func(a *arena, _ *seat, _ *vfs.MemFS) { a.seats[1].fs = vfs.NewMem(); a.start(1) }},
+		"that is rolled back":       {[]int64{80, 12, 4, 4}, func(a *arena, _ *seat, image *vfs.MemFS) { a.seats[1].fs = image; a.start(1) }},
+		"it has lost its stints": {[]int64{90, 4, 3, 3}, func(a *arena, first *seat, _ *vfs.MemFS) {
 			check(a.t, errors.Join(first.fs.Remove("signer/stints.0"), first.fs.Remove("signer/stints.1")))
 		}},
 	} {
@@ -210,12 +211,13 @@ func TestAKeyThatIsAQuorumByItselfTakesNoLossOfMemoryForAnAnswer(t *testing.T) {
 					first, spare := a.seats[0], &seat{fs: vfs.NewMem(), chain: a.seats[0].chain}
 					a.start(0, 1, 2, 3)
 					must.Get(first.Await(t.Context(), 5))
+					image := a.seats[1].fs.CrashClone(vfs.CrashCloneCfg{})
 					check(t, errors.Join(signer.Recover(spare.fs, "signer", nil), signer.Void(spare.fs, "signer", 0)))
 					if a.moveTo(0, spare); !a.decidesWithin(time.Minute, 25, 0, 1, 2, 3) {
 						t.Fatalf("the script has failed: %s", spare.Status().Reason)
 					}
 					a.stop(0, 1, 2, 3)
-					if c.lose(a, first); rebooted {
+					if c.lose(a, first, image); rebooted {
 						first.boot = boot{}
 					}
 					a.moveTo(0, first)

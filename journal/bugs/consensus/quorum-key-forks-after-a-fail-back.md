@@ -10,6 +10,11 @@ By reading, the last height of an era was a third way round the wait, since a ke
 
 **Fix.** The list is gone. A key that has ever signed waits for over half of all its peers' power, counts no answer without a record, and does so at an era's last height too. An operator's recovery hears all that are not gone, and so needs no such wait.
 
-**Cost.** Such a validator that is restarted before half of its peers' power has ever started now needs its operator too.
+That was not enough. The same tester then rolled the large peer back to an image and rebooted it. Its record looked whole, and the chain forked within 7 s.
+All three holes had one form: the key listed the ways in which a peer can forget, and missed one. It now counts toward the half only a peer that proves with its memo that it has forgotten nothing. Otherwise it must hear every peer.
 
-**Test.** `TestAKeyThatIsAQuorumByItselfTakesNoLossOfMemoryForAnAnswer` signed 56 to 63 positions twice in each of its four cases. No test has the last height of an era.
+To wait for every peer always would be the strongest rule that any program can have, and would also cover liars with half of the peers' power. But the smallest validator could then halt the chain at each restart of the large one, and all peers together may lie anyway, since they hold under a third.
+
+**Cost.** A power loss of all needs the operator of such a validator if any peer stays off. So does a restart before half of its peers' power has ever started.
+
+**Test.** `TestAKeyThatIsAQuorumByItselfTakesNoLossOfMemoryForAnAnswer` signed 56 to 63 positions twice in each of its first four cases. No test has the last height of an era.
