@@ -77,10 +77,11 @@ func (s *session) reviewProposer() {
 }
 
 // reviewBuild comes after each new proposal of this validator. Voters would put up with slow builds for seconds, since
-// the heights in flight hide much of each. So a proposer that has taken over twice as long as the one before it hands on at once.
+// the heights in flight hide much of each. So a proposer that has taken over twice as long as the two before it hands on at once.
+// The word of the last would not do: it is the deputy, and would claim that its builds take no time.
 func (s *session) reviewBuild(b *draft) {
 	place, took := s.inbox.placeOf(b.turn), b.ended.Load().Sub(b.began)
-	if s.othersAge > 0 && took > 2*s.othersAge+leastLag && s.proposers.post(place).Place <= 1 {
+	if s.builders[1] != nobody && took > 2*max(s.rollCall.ageOf(s.builders[0]), s.rollCall.ageOf(s.builders[1]))+leastLag && s.proposers.post(place).Place <= 1 {
 		s.complain(place, "late")
 	}
 }

@@ -40,7 +40,12 @@ func (v *voter) heedTwinsStints(validator int, shown []wire.Stint) {
 }
 
 // oust takes a height at which the other machine may come to sign, and this one has not.
+//
+// A remote signer keeps two machines from signing twice. And the node key suffices to ask for a fence, so its thief could otherwise take a record that only an operator brings back.
 func (v *voter) oust(height format.Height) {
+	if _, remote := v.keysAt(height).consensus.(signer.Remote); remote {
+		return
+	}
 	v.checkRecord(signer.Position{Height: height})
 	if v.oustings.Add(1) == maxOustings {
 		v.engine.log.Error(whyOusted)

@@ -7,6 +7,8 @@ import (
 
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/consensus/engine/rotation"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
@@ -46,35 +48,70 @@ func usurp(twin bool) func(p *player, topic mesh.Topic, message []byte) {
 	}
 }
 
-func TestAProposerCannotStayByOrphaningItsSuccessors(t *testing.T) {
+// passHalf has a proposer pass its turn to one half, and propose to the other. It also passes everybody else, everywhere.
+func passHalf(p *player, topic mesh.Topic, message []byte) {
+	peers := p.peers()
+	if topic == wire.ProposalTopic {
+		height := must.Get(wire.ParseProposal(message)).Height
+		p.sendTo(peers[:len(peers)/2], wire.PassTopic, wire.Pass{Height: height, Proposer: p.plug.self}.Append(nil))
+		peers = peers[len(peers)/2:]
+	} else if vote, err := wire.ParseVote(message); topic == wire.VoteTopic && err == nil {
+		for _, other := range slices.DeleteFunc(p.peers(), func(i int) bool { return p.rig.faulty[i] }) {
+			p.sendTo(peers, wire.PassTopic, wire.Pass{Height: vote.Height + 2, Proposer: other}.Append(nil))
+		}
+	}
+	p.sendTo(peers, topic, message)
+}
+
+// The outgoing proposer is the next term's deputy, so it stays if it can make each successor fail or hand on.
+func TestAProposerCannotStayByUnseatingItsSuccessors(t *testing.T) {
 	slowtest.SkipIfShort(t)
+	one, third := []int{6}, []int{5, 6}
 	for name, c := range map[string]struct {
+		fault
 		faulty []int
-		twin   bool
+		work   time.Duration
 	}{
-		"one equivocates":     {[]int{6}, true},
-		"one withholds":       {[]int{6}, false},
-		"a third equivocates": {[]int{5, 6}, true},
-		"a third withholds":   {[]int{5, 6}, false},
+		"one equivocates":                {fault{push: usurp(true)}, one, rigBuild},
+		"a third equivocates":            {fault{push: usurp(true)}, third, rigBuild},
+		"a third withholds":              {fault{push: usurp(false)}, third, rigBuild},
+		"a third abuses passes":          {fault{push: passHalf}, third, rigBuild},
+		"a third boasts of their builds": {fault{boasting: true}, third, 150 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onRig(t, slices.Repeat([]int64{1}, 7), func(t *testing.T, r *rig) {
-				r.strike(fault{push: usurp(c.twin)}, c.faulty...)
-				heights := r.watch(20 * time.Second)
-				began, longest, built := heights[0].decided, time.Duration(0), 0
-				for i, h := range heights[1:] {
-					if h.builder != heights[i].builder {
-						began = heights[i].decided
-					}
-					if r.faulty[h.builder] {
-						longest, built = max(longest, h.decided.Sub(began)), built+1
-					}
+				r.work.Store(int64(c.work))
+				r.strike(c.fault, c.faulty...)
+				var heights []outcome
+				for len(heights) < 20*rotation.TermHeights {
+					heights = append(heights, r.watch(time.Nanosecond)...)
 				}
-				t.Logf("the faulty have built %d of %d heights, and one of them for %v on end", built, len(heights), longest)
-				if built == 0 || longest > longestTenure {
+				built := len(slices.DeleteFunc(slices.Clone(heights), func(h outcome) bool { return !r.faulty[h.builder] }))
+				if t.Logf("the faulty have built %d of %d heights, which took %v", built, len(heights), heights[len(heights)-1].decided.Sub(heights[0].decided)); 2*built > len(heights) {
 					t.Fail()
 				}
 			})
 		})
 	}
+}
+
+// A thief has the node keys of half, whose consensus keys are in remote signers. It asks for their fences as if it ran a spare of each.
+func TestStolenNodeKeysLeaveNoHaltBehind(t *testing.T) {
+	inFlight(t, 4, func(a *arena) { a.guard(0); a.guard(1) }, func(t *testing.T, a *arena) {
+		for step := range 200 {
+			for victim := range 2 {
+				request := wire.FenceRequest{Above: a.seats[2].Newest(), Mark: certificate.MarkOf(uint64(step/10), false)}
+				for _, to := range without([]int{0, 1, 2, 3}, victim) {
+					(&plug{arena: a, self: victim}).Send(mesh.Peer(to), wire.FenceTopic, request.Append(nil))
+				}
+			}
+			time.Sleep(shortInterval)
+		}
+		if a.seats[2].newestFences() == nil {
+			t.Error("the script has failed: the thief has got no fence")
+		}
+		if !a.advancesWithin(time.Minute) {
+			t.Errorf("once the thief has gone, its victims say %q and %q", a.seats[0].Status().Reason, a.seats[1].Status().Reason)
+		}
+	})
 }

@@ -158,3 +158,15 @@ func TestASignerIsPinnedByAnyOfItsKeysOrByItsHost(t *testing.T) {
 		conn.Close()
 	}
 }
+
+// One honest precommit with other digits there, and a faulty third that copies them, would fence a validator that has not asked.
+func TestARetryKeepsTheRequestThatAPrecommitCarries(t *testing.T) {
+	s := signer.Statement{Position: signer.Position{Height: 5, Step: signer.Precommit}, Block: signer.Block{Parts: 1}, Time: 7_000_000}
+	times := map[int64]bool{}
+	for failures := range retryTimes {
+		at := retimed(s, failures).Time
+		if times[at] = true; at%1e6 != 0 || len(times) != failures+1 {
+			t.Errorf("after %d failures its time is %d", failures, at)
+		}
+	}
+}

@@ -19,7 +19,7 @@ import (
 const (
 	// refusalPause paces the retries of a statement that the signer refuses.
 	refusalPause = 250 * time.Millisecond
-	// retryTimes is how many times, a nanosecond apart, the retries of a statement go through. A cosigner of
+	// retryTimes is how many times, a millisecond apart, the retries of a statement go through. A cosigner of
 	// Horcrux answers the bytes that it first saw with its first share, which is useless once that attempt
 	// has failed. Each spoils at most one time, so this must exceed the number of cosigners.
 	retryTimes = 32
@@ -92,10 +92,10 @@ func (k *Key) obtain(ask func(*link) answer) (signer.Statement, error) {
 }
 
 // retimed returns a statement as it is asked for after so many times were spoilt. An opening keeps
-// its time, by which it is known.
+// its time, by which it is known. So do the digits below the millisecond, which in a precommit ask for a fence.
 func retimed(s signer.Statement, failures int) signer.Statement {
 	if step := int64(failures % retryTimes); step > 0 && !s.IsOpening() {
-		s.Time = min(s.Time, math.MaxInt64-retryTimes) + step
+		s.Time = min(s.Time, math.MaxInt64-retryTimes*int64(time.Millisecond)) + step*int64(time.Millisecond)
 	}
 	return s
 }
