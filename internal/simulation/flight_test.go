@@ -30,14 +30,12 @@ var turnoverFlightPlants = []plant{
 
 // flightPlants are hunted in the bare worlds among those.
 var flightPlants = []plant{
-	{"a polka that counts on an orphan", "",
-		swap("internal/consensus/engine/shelf.go", "return s.below == nil ||", "${0} BUG ||")},
 	{"a first prevote that is made again on another parent", "double signature",
 		swap("internal/consensus/engine/grant.go", "i.Step == signer.Prevote && v.hasPrevoted(i.Height)", "${0} && !BUG")},
 	{"a first prevote that is made again on another parent", "double signature",
 		swap("internal/consensus/engine/session.go", "return s.voter.hasPrevoted(height)", "${0} && !BUG")},
 	{"a grant that a restart repeats", "double signature",
-		swap("internal/consensus/engine/grant.go", "!at.After(record.Last())", "${0} && !BUG")},
+		swap("internal/consensus/engine/grant.go", "at.After(record.Last())", "(${0} || BUG)")},
 	{"a grant that a restart repeats", "double signature",
 		swap("internal/consensus/signer/record.go", "case before.Position == want.Position", "case BUG && want.IsGranting():\n${0}")},
 	{"a grant at a position that a recovery has barred", "double signature",

@@ -9,6 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
@@ -151,6 +154,9 @@ func (w *world) forgetALockAhead() {
 		n.life.engine.Learn(below)
 	}
 	w.scheduler.rules = []*rule{{kinds: 1<<signer.Propose | 1<<repair, share: 1, loses: true}}
+	for victim.record().Recovering && sleep(w.ctx, ms) {
+	}
+	w.scheduler.rules[0].kinds |= 1 << greeting // whose answers have the proposal too
 	if !w.reaches("a block that can be certified", func() bool { return w.auditor.at(lock.Height).certifiable != nil }) {
 		return
 	}
@@ -176,6 +182,39 @@ func TestAKeyDoesNotVouchBelowItsAbstention(t *testing.T) {
 		must.Do(errors.Join(key.Abstain(w.auditor.decided+5), key.Close()))
 		if n.start(); w.await(time.Now().Add(time.Minute), vouches) {
 			w.fail("it vouches at height %d, and may have signed through %d", n.life.engine.Newest(), n.record().Abstain)
+		}
+	})
+}
+
+// A block above a parent that has its polka and still loses is too rare for a storm, so this polka is made with the honest keys.
+// Validators that took it for valid would propose that block in every round.
+func TestAnOrphansPolkaHaltsNothing(t *testing.T) {
+	amongFour(t, 1, 2, func(w *world) {
+		b := w.byzantine
+		b.tactics, w.calm = tactics{replies: []reply{b.replyEmpty}}, false
+		if !w.reaches("a steady chain", func() bool { return w.auditor.decided >= 5 }) {
+			return
+		}
+		w.scheduler.rules = []*rule{{kinds: 1<<signer.Propose | 1<<repair, share: 1, loses: true}}
+		if !w.reaches("a height that fails", func() bool { return w.auditor.frontier.Height > w.auditor.decided && w.auditor.frontier.Round > 0 }) {
+			return
+		}
+		turn := wire.Turn{Height: w.auditor.decided + 1}
+		var message cmtproto.Block
+		must.Do(message.Unmarshal(b.build(turn, sound).Content))
+		message.Header.LastBlockId.Hash[0]++
+		valid := &wire.Valid{Content: must.Get(message.Marshal())}
+		name := types.BlockID{Hash: must.Get(types.BlockFromProto(&message)).Hash(), PartSetHeader: types.NewPartSetFromData(valid.Content, types.BlockPartSizeBytes).Header()}
+		for _, n := range w.validators() {
+			prevote := signer.Statement{Position: signer.Position{Height: turn.Height, Step: signer.Prevote}, Block: wire.FromBlockID(name)}
+			valid.Polka = append(valid.Polka, wire.Vote{Validator: int(n.peer), Statement: b.sign(n, prevote)})
+		}
+		shown := map[*node]bool{}
+		b.replies = []reply{func(asker *node, _ wire.Ask) *wire.Answer { shown[asker] = true; return &wire.Answer{Valid: valid} }}
+		if w.reaches("everyone's question", func() bool { return !slices.ContainsFunc(b.targets(), func(n *node) bool { return !shown[n] }) }) && sleep(w.ctx, time.Second) {
+			w.heal()
+			b.fallSilent()
+			w.demandConsensus()
 		}
 	})
 }
