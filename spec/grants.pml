@@ -46,7 +46,7 @@ hidden byte k;
 #define isNew(me, height) ((height) > m[me].prevoted) /* voter.hasPrevoted */
 #endif
 
-/* voter.obtainGrant */
+/* voter.obtainGrants */
 inline grant(me, height) {
 	printf("machine %d gets a grant at height %d\n", me, grantAt(me, height));
 	guard = max(guard, at(grantAt(me, height), PROPOSE));

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/consensus/engine/contract"
 	"tidewater.example/megablock/internal/consensus/signer"
 )
 
@@ -34,57 +33,29 @@ func (v *voter) awaitsGrant(height format.Height) bool {
 	return uint64(signer.GrantAt(height).Height) > v.grants.settled.Load()
 }
 
-// obtainGrant asks once for the grant of a height, unless that is settled. It comes before the key signs at or above the grant's position, and only where nothing objects.
-// It returns an intent's statement, if that is not nil and could share the grant's syncs.
-func (v *voter) obtainGrant(covered format.Height, i *intent) (said signer.Statement, err error) {
-	at, record := signer.GrantAt(covered), v.signer.Record()
-	if !v.awaitsGrant(covered) {
-		return said, nil
-	}
-	defer v.engine.inbox.news.Ring()
-	defer v.grants.settled.Store(uint64(at.Height))
-	if !at.After(record.Last()) || record.Bars(at) || !v.engine.greeting.permits(at.Height) {
-		return said, nil
-	}
-	_, key, _ := ed25519.GenerateKey(nil) // It never fails.
-	granting := signer.Granting(at, format.AddressOf(key))
-	if i != nil && i.Height == at.Height && i.After(at) {
-		said, err = v.sign(i, &granting)
-	} else {
-		granting, err = v.sign(&intent{Statement: granting}, nil)
-	}
-	if grant := signer.GrantOf(granting); err == nil && grant.For(covered) == granting {
-		v.grants.held.Store(&[2]grantedKey{v.grants.held.Load()[1], {at, v.keysAt(at.Height).address, key, grant}})
-	}
-	return said, err
-}
-
-// signGranting is [voter.sign], and first obtains the grants that would be out of reach afterwards.
-func (v *voter) signGranting(i *intent) (signer.Statement, error) {
-	for _, covered := range []format.Height{i.Height, i.Height + signer.GrantLead} {
-		if said, err := v.obtainGrant(covered, i); err != nil || said.HasSignature() {
-			return said, err
-		}
-	}
-	return v.sign(i, nil)
-}
-
-// catchUpWithGrants obtains those of the heights in flight, if no vote has brought them, and reports whether it must be called again.
-func (v *voter) catchUpWithGrants(open format.Height) (waiting bool, err error) {
-	for _, covered := range []format.Height{open, open + contract.Depth - 1} {
-		if !v.awaitsGrant(covered) || !v.isSeated(open) {
+// obtainGrants comes before the key signs at a height, where nothing objects. It asks once for each grant that would be out of reach afterwards.
+func (v *voter) obtainGrants(height format.Height) error {
+	for _, covered := range []format.Height{height, height + signer.GrantLead} {
+		if !v.awaitsGrant(covered) {
 			continue
 		}
-		if err := v.heedFence(); err != nil || v.objection(open) != "" {
-			return true, err
+		at, record := signer.GrantAt(covered), v.signer.Record()
+		if at.After(record.Last()) && !record.Bars(at) && v.engine.greeting.permits(at.Height) {
+			_, key, _ := ed25519.GenerateKey(nil) // It never fails.
+			want := signer.Granting(at, format.AddressOf(key))
+			switch said, err := v.sign(&intent{Statement: want}); {
+			case errors.Is(err, signer.ErrDisk):
+				return err
+			case err != nil || said.Time != want.Time:
+				v.engine.log.Warn("cannot sign", "position", at, "error", err)
+			default:
+				v.grants.held.Store(&[2]grantedKey{v.grants.held.Load()[1], {at, v.keysAt(at.Height).address, key, signer.GrantOf(said)}})
+			}
 		}
-		if _, err := v.obtainGrant(covered, nil); errors.Is(err, signer.ErrDisk) {
-			return false, err
-		} else if err != nil {
-			v.engine.log.Warn("cannot sign", "position", signer.GrantAt(covered), "error", err)
-		}
+		v.grants.settled.Store(uint64(at.Height))
+		v.engine.inbox.news.Ring()
 	}
-	return false, nil
+	return nil
 }
 
 // grantFor returns this run's key for a height, or nil.
