@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -20,6 +21,7 @@ const (
 	keptScans, keptScanBytes = 256, 128 << 20
 	// sightingBytes is about what a transaction takes in memory besides its encoding.
 	sightingBytes = 300
+	mentionBytes  = 64
 )
 
 // Watched is a set of accounts.
@@ -34,7 +36,7 @@ type watched struct {
 func Watch(accounts []format.Address) Watched {
 	w := make(Watched, len(accounts))
 	for i, account := range accounts {
-		w[i] = watched{keyOf(hashOf(format.Subject{Account: account}), 0), account}
+		w[i] = watched{keyOfAccount(account), account}
 	}
 	slices.SortFunc(w, func(a, b watched) int {
 		return cmp.Or(cmp.Compare(a.key, b.key), slices.Compare(a.account[:], b.account[:]))
@@ -49,20 +51,18 @@ type sighting struct {
 	place  place
 }
 
-func (s *sighting) concerns(account format.Address) bool {
-	for subject := range s.tx.Subjects(s.place.part(), s.result) {
-		if subject == (format.Subject{Account: account}) {
-			return true
-		}
-	}
-	return false
+// A mention is an account's part in a sighting.
+type mention struct {
+	sighting int32
+	earlier  int32 // the account's mention before it, counted from one
 }
 
 // sightings are all those of one height.
 type sightings struct {
 	all      []sighting
-	postings []posting // of accounts, sorted; the place of each is an index into all
-	filter   []uint64  // has a bit set for each posting's key, which spares most accounts a search
+	mentions []mention
+	latest   map[format.Address]int32 // each account's last mention, counted from one
+	filter   []uint64                 // has a bit set for each account's key, which spares most accounts the map
 	bytes    int
 }
 
@@ -70,11 +70,12 @@ func (x *Index) sight(height format.Height) (*sightings, error) {
 	if !x.history.Complete().Has(height) {
 		return nil, &history.PrunedError{Height: height, Oldest: x.history.Oldest()}
 	}
-	found := new(sightings)
+	usual := int(x.sightings.accounts.Load())
+	found := &sightings{latest: make(map[format.Address]int32, usual), mentions: make([]mention, 0, usual), all: make([]sighting, 0, usual/2)}
 	s := scan{x, height, func(tx *format.Tx, result *format.Result, at place, _ int) {
 		for subject := range tx.Subjects(at.part(), result) {
 			if subject.Application == "" && !subject.IsPayment() {
-				found.postings = append(found.postings, posting{key: keyOf(hashOf(subject), 0), place: place(len(found.all))})
+				found.mention(subject.Account)
 			}
 		}
 		found.all, found.bytes = append(found.all, sighting{tx, result, at}), found.bytes+len(tx.Bytes)+sightingBytes
@@ -82,13 +83,26 @@ func (x *Index) sight(height format.Height) (*sightings, error) {
 	if err := s.run(); err != nil {
 		return nil, err
 	}
-	sortPostings(found.postings, make([]posting, len(found.postings)))
-	found.filter = make([]uint64, 1+len(found.postings)/2)
-	for _, p := range found.postings {
-		word, bit := found.bitOf(p.key)
+	x.sightings.accounts.Store(int64(len(found.latest)))
+	found.bytes += max(usual, len(found.mentions)) * mentionBytes
+	found.filter = make([]uint64, 1+len(found.latest)/2)
+	for account := range found.latest {
+		word, bit := found.bitOf(keyOfAccount(account))
 		*word |= bit
 	}
 	return found, nil
+}
+
+// mention notes an account of the sighting that is added next.
+func (s *sightings) mention(account format.Address) {
+	if earlier := s.latest[account]; earlier == 0 || int(s.mentions[earlier-1].sighting) < len(s.all) {
+		s.mentions = append(s.mentions, mention{int32(len(s.all)), earlier})
+		s.latest[account] = int32(len(s.mentions))
+	}
+}
+
+func keyOfAccount(account format.Address) uint64 {
+	return keyOf(hashOf(format.Subject{Account: account}), 0)
 }
 
 // bitOf returns the word and the bit of the filter that stand for a key.
@@ -100,15 +114,11 @@ func (s *sightings) bitOf(key uint64) (*uint64, uint64) {
 // of returns those that concern any of some accounts, in the order of a history.
 func (s *sightings) of(w Watched) (found []*sighting) {
 	for i := range w {
-		key := w[i].key
-		if word, bit := s.bitOf(key); *word&bit == 0 {
+		if word, bit := s.bitOf(w[i].key); *word&bit == 0 {
 			continue
 		}
-		at, _ := slices.BinarySearchFunc(s.postings, key, func(p posting, key uint64) int { return cmp.Compare(p.key, key) })
-		for ; at < len(s.postings) && s.postings[at].key == key; at++ {
-			if one := &s.all[s.postings[at].place]; one.concerns(w[i].account) {
-				found = append(found, one)
-			}
+		for at := s.latest[w[i].account]; at > 0; at = s.mentions[at-1].earlier {
+			found = append(found, &s.all[s.mentions[at-1].sighting])
 		}
 	}
 	slices.SortFunc(found, func(a, b *sighting) int { return cmp.Compare(a.place, b.place) })
@@ -121,6 +131,8 @@ type sightingCache struct {
 	scans *simplelru.LRU[format.Height, *sharedScan]
 	bytes int
 	used  bool
+
+	accounts atomic.Int64 // that the last scan has found, by which the next is sized
 }
 
 type sharedScan struct {
@@ -180,9 +192,10 @@ func (x *Index) Digest(height format.Height, w Watched) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var ids []format.ID
-	for _, s := range all.of(w) {
-		ids = append(ids, s.tx.ID)
+	found := all.of(w)
+	ids := make([]format.ID, len(found))
+	for i, s := range found {
+		ids[i] = s.tx.ID
 	}
 	return format.ActivityDigest(ids), nil
 }
@@ -199,6 +212,7 @@ func (x *Index) Entries(height format.Height, w Watched, skip int) (entries []En
 		bytes   int
 	)
 	found := all.of(w)[skip:]
+	entries = slices.Grow(entries, min(len(found), maxPageBytes/sightingBytes))
 	for i, s := range found {
 		if bytes >= maxPageBytes {
 			return entries, true, nil

@@ -22,6 +22,8 @@ const (
 	maxLookups = 256
 	// fateBytes is about what a fate takes in memory, with its receipt and path.
 	fateBytes = 1 << 10
+	// receiptBytes is ample for a receipt with a path of 16 steps.
+	receiptBytes = 640
 	// maxReadableOutputBytes bounds the outputs that are sent as text too, which takes several times as much.
 	maxReadableOutputBytes = 4 << 10
 	// A watched transaction that lapses is noticed within sweepInterval, or four
@@ -245,7 +247,7 @@ func (s *Server) describeReceipt(r format.Receipt, prove bool) *apiv1.Receipt {
 		Ordered: uint64(r.Ordered), Index: uint32(r.Index), Outputs: r.Outputs.Append(nil),
 	}
 	if prove {
-		described.Proof = r.Append(nil)
+		described.Proof = r.Append(make([]byte, 0, receiptBytes))
 	} else if r.Outputs.Size() <= maxReadableOutputBytes {
 		for _, output := range r.Outputs {
 			described.OutputsText = append(described.OutputsText, output.String())

@@ -125,6 +125,7 @@ func (s *Server) describeWatched(response *apiv1.WatchResponse, entries []activi
 	if first {
 		response.Certificate = c.Bytes
 	}
+	response.Entries = slices.Grow(response.Entries, len(entries))
 	for _, e := range entries {
 		response.Entries = append(response.Entries, &apiv1.HistoryEntry{
 			// A reader that is slow must not keep whole batches in memory.
