@@ -95,6 +95,7 @@ func (p *part) send(ctx context.Context, beside *errgroup.Group, side *clientSid
 	generator := load.New(load.Config{
 		Workload: p.workload, Genesis: p.plan.Network.Genesis, Accounts: p.accounts, Share: p.share, Shares: p.shares,
 		Clients: side.clients, OfFollowers: side.ofFollowers, Mode: p.workload.Client, Timeline: p.timeline, Witness: side.witness,
+		EdgeSignatures: p.overrides.EdgeSignatures,
 	})
 	beside.Go(func() error {
 		if err := side.witness.Run(ctx); ctx.Err() == nil {

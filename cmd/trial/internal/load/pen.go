@@ -24,6 +24,7 @@ type pen struct {
 	point, pointStep   edwards25519.Point
 	nonces             [nonceBatch]nonce
 	left               int
+	edges              bool // see [pen.goToEdges]
 }
 
 type nonce struct {
@@ -76,7 +77,11 @@ func (p *pen) refill() {
 		copy(encoded[:], s.y.Multiply(&s.y, scale).Bytes())
 		encoded[31] |= byte(s.x.Multiply(&s.x, scale).IsNegative() << 7)
 	}
-	p.left = nonceBatch
+	if p.left = nonceBatch; p.edges {
+		for i, point := range smallPoints {
+			p.nonces[i] = nonce{point: point}
+		}
+	}
 }
 
 // sized is for the setters of a scalar, which fail only on input of the wrong size.

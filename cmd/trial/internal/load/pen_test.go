@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidewater.example/megablock/cmd/trial/internal/workload"
+	"tidewater.example/megablock/format"
 )
 
 func TestAPensSignaturesAreValidAndShareNoPoint(t *testing.T) {
@@ -18,6 +19,28 @@ func TestAPensSignaturesAreValidAndShareNoPoint(t *testing.T) {
 			}
 			points[string(signature[:32])] = true
 		}
+	}
+}
+
+func TestSignaturesAtTheEdgesAreRightOnlyByOurRulesUntilForged(t *testing.T) {
+	accounts, p, odd := NewAccounts(&workload.Workload{Accounts: 1}), newPen([32]byte{1}), 0
+	key := accounts.Addresses[0]
+	p.goToEdges()
+	for size := range 2 * nonceBatch {
+		signed := p.sign(make([]byte, size), accounts.scalars[0], key)
+		claim := format.Claim{Key: key, Message: signed[:size], Signature: signed[size:]}
+		if !ed25519.Verify(key[:], claim.Message, claim.Signature) {
+			odd++
+		}
+		if !claim.Verify() {
+			t.Fatalf("signature %d is wrong", size)
+		}
+		if forgeAtEdges(signed); claim.Verify() {
+			t.Fatalf("forgery %d is right", size)
+		}
+	}
+	if odd < nonceBatch {
+		t.Errorf("Go's library refuses only %d", odd)
 	}
 }
 
