@@ -7,11 +7,12 @@ import (
 	"slices"
 
 	"filippo.io/edwards25519"
-
-	"tidewater.example/megablock/internal/base/must"
 )
 
-func bytes32(text string) [32]byte { return [32]byte(must.Get(hex.DecodeString(text))) }
+func bytes32(text string) (b [32]byte) {
+	_, _ = hex.Decode(b[:], []byte(text)) // Each is a constant.
+	return b
+}
 
 var (
 	ofOrderEight = bytes32("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05")
@@ -28,7 +29,8 @@ var (
 // goToEdges makes seven in eight of a pen's signatures right only up to a point of small order, as ZIP-215 allows. A few have nothing else for their R.
 func (p *pen) goToEdges() {
 	p.edges = true
-	p.pointStep.Add(&p.pointStep, must.Get(new(edwards25519.Point).SetBytes(ofOrderEight[:])))
+	torsion, _ := new(edwards25519.Point).SetBytes(ofOrderEight[:]) // It is on the curve.
+	p.pointStep.Add(&p.pointStep, torsion)
 }
 
 // forgeAtEdges spoils the signature at the end of a transaction, in one of four ways.
