@@ -210,17 +210,17 @@ func TestStuckLanesLeaveTheOthersTheirCredit(t *testing.T) {
 	}
 }
 
-// Otherwise a queue would hold half as long of large transactions as of small ones.
-func TestTheDoorWeighsItsQueueAsItsSpeed(t *testing.T) {
-	p, _ := testPool(4)
-	var meter speedometer
-	chain := newChain(3, 5, []*format.Tx{denseBundle(format.Hash{})})
-	p.addValid(chain...)
-	if meter.note(chain); p.atDoor(0, 0).Others != meter.ordered || p.atDoor(3, 0).Own != meter.ordered || meter.ordered >= p.weight {
-		t.Errorf("the door has %+v and %+v, the speed %d and the lanes %d", p.atDoor(0, 0), p.atDoor(3, 0), meter.ordered, p.weight)
-	}
-	if p.order(1, chain); p.atDoor(3, 0).Own != 0 {
-		t.Errorf("%+v is left", p.atDoor(3, 0))
+// The queue holds as long of a bank's payments as of plain ones, which cost little less. It holds no more bytes of bulk.
+func TestTheDoorWeighsItsQueueAsItsShares(t *testing.T) {
+	for size, want := range map[int]int{100: txWeight, 700: 350, 100_000: 98_976} {
+		p, _ := testPool(4)
+		chain := []*format.Batch{{Lane: 3, Txs: []*format.Tx{{Bytes: make([]byte, size)}}}}
+		if p.addValid(chain...); p.atDoor(0, 0).Others != want || p.atDoor(3, 0).Own != want {
+			t.Errorf("with %d bytes, the doors have %+v and %+v", size, p.atDoor(0, 0), p.atDoor(3, 0))
+		}
+		if p.order(1, chain); p.atDoor(3, 0).Own != 0 {
+			t.Errorf("%+v is left", p.atDoor(3, 0))
+		}
 	}
 }
 

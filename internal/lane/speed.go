@@ -62,7 +62,7 @@ type speedometer struct {
 // note counts the batches that a height has ordered.
 func (m *speedometer) note(batches []*format.Batch) {
 	for _, b := range batches {
-		m.ordered += doorWeightOfBatch(b)
+		m.ordered += max(len(b.Bytes)/2, len(b.Txs)*txWeight)
 	}
 }
 
