@@ -74,3 +74,23 @@ These come from the machines' logs and records. Times are seconds into the first
 
 Did the mends of those causes work? They are one pacing rule in place of relief, a catch-up that gets past silent peers, woken validators that decline their turns, and a successor whose wait begins anew.
 Each was ranked in fake time, on a model of the slow hosts. Only the real hosts can say whether that model was right, and whether 50 ms heights now take effect. The same cluster runs `onset.json` once more.
+
+## The second answer
+
+**The stall under withholding is gone and heights are short, but the run fails its limits, and `paused` is worse.** This is one run of 769b057b, for 119 core-hours, with a yardstick of 83 µs. It is the first of this size with a verdict from the mended audit, and it had no wrong answer.
+The hosts were the worst so far. The median machine lost 13% of its time in calm, and several lost 55 to 70% throughout.
+
+| In ms | p50, p99 | Limit | A height | Built | Half had prevoted, and the last had its result | Half had the certificate |
+|---|---|---|---|---|---|---|
+| Calm, 30,000 a second | 292, 450 | 350 | 68 | 27 | 77, 334 | 183 |
+| A third paused | 1,020, 3,260 | 800 | 255 | 40 | 195, 464 | 551 |
+| They wake | 306, 1,160 | 800 | 79 | 25 | 78, 385 | 185 |
+| A third withholds | 570, 1,180 | 800 | 150 | 36 | 173, 315 | 381 |
+| Calm, 100,000 a second | 400, 630 | 450 | 101 | 69 | 130, 707 | 262 |
+| A region killed | 730, 1,500 | 800 | 190 | 111 | 237, 773 | 458 |
+| It returns | 595, 1,170 | 800 | 152 | 95 | 183, 999 | 349 |
+
+**Why the last were last.** On the worst machines, time spent computing and time taken by the host add up to about 90% in every phase. They had 1.8 to 2.7 cores, where the median machine used 3 in calm, its tunnels included.
+One of them was among the last tenth in 92% of the heights of `paused`, when every vote needed it. So the limit under faults is the CPU that a validator needs at 30,000 a second, most of which does not grow with the rate.
+
+**A wrong guess.** Those machines had lost only 13 to 39% while all their cores spun, just before the run. We first took the difference for the cost of waking a sleeping core. The sums above show plain starvation, probably because our own machines share hosts.
