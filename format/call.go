@@ -64,6 +64,11 @@ func (v Value) Append(b []byte) []byte {
 // CutValue decodes the value at the front of b, and returns what follows it.
 // It does not allocate.
 func CutValue(b []byte) (v Value, rest []byte, err error) {
+	if len(b) > 0 && Kind(b[0]) == KindUint { // Most are numbers, which need no reader.
+		if n, size := codec.CutUint(b[1:]); size > 0 {
+			return Uint(n), b[1+size:], nil
+		}
+	}
 	r := codec.NewReader(b)
 	switch v.Kind = Kind(r.Byte()); v.Kind {
 	case KindUint:

@@ -45,6 +45,10 @@ func CutUint(b []byte) (n uint64, size int) {
 		word := binary.LittleEndian.Uint64(b)
 		if ends := ^word & 0x8080808080808080; ends != 0 {
 			n, size = pack(word&(ends^(ends-1))), bits.TrailingZeros64(ends)/8+1
+		} else if len(b) > 8 && b[8] < 0x80 { // a pool's reserves
+			n, size = pack(word)|uint64(b[8])<<56, 9
+		} else if len(b) > 9 && b[9] == 1 { // a digest, whose highest bit is also the one that says that a byte follows
+			n, size = pack(word)|uint64(b[8])<<56, 10
 		}
 	}
 	if size == 0 {
