@@ -211,3 +211,18 @@ func TestTheLargestBundlesAreRehearsedAndScoutedInBoundedPasses(t *testing.T) {
 		}
 	}
 }
+
+// The applications are running their segments meanwhile, so each call that a pass need not make would hold it up.
+func TestARehearsalsPassCallsOnlyTheApplicationsOfNextLegs(t *testing.T) {
+	w := newWorld()
+	w.send(1, 20, "a:give b c:take")
+	w.rehearsal.Follow(&w.order().Backlog, w.below)
+	for part := range format.Part(3) {
+		pass, _ := w.rehearsal.Next(everyApp)
+		if len(pass.Calls) != 1 || pass.Calls[0].Part != part || len(pass.Calls[0].Items) != 20 {
+			t.Fatalf("the pass for leg %d makes %d calls", part, len(pass.Calls))
+		}
+		replies, _ := w.run([]toy{{0}, {0}, {0}, {0}}, pass)
+		w.rehearsal.Observe(pass, replies)
+	}
+}
