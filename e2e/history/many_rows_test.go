@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"tidewater.example/megablock/client"
 	. "tidewater.example/megablock/e2e/harness"
@@ -23,7 +24,7 @@ var rowCount = flag.Int("rows", 4096, "how many accounts are given rows")
 
 // A sponsor opens the rows. Some of their accounts then use a reference, which a validator must still know after a restart, and after a wipe.
 func TestManyRowsOutlastARestartAndAWipe(t *testing.T) {
-	const payers, inFlight = 64, 768 // The latter fills some heights' 2,048 legs.
+	const payers, inFlight, perSecond = 64, 384, 36_000 // A height refuses what is beyond 2,048 legs.
 	n := NewNetworkOf(t, BuiltIn("ledger"), 10, 1)
 	n.SetBlockInterval(genesis.MinBlockInterval)
 	n.EditGenesis(func(g *genesis.Genesis) {
@@ -43,10 +44,11 @@ func TestManyRowsOutlastARestartAndAWipe(t *testing.T) {
 	}
 
 	var opening errgroup.Group
-	var opened atomic.Int64
+	var opened, refused atomic.Int64
 	opening.SetLimit(inFlight)
-	began := time.Now()
+	began, pace := time.Now(), rate.NewLimiter(perSecond, 16*format.MaxLegs)
 	for first := 0; first < *rowCount && !t.Failed(); first += format.MaxLegs {
+		Check(t, pace.WaitN(t.Context(), format.MaxLegs))
 		opening.Go(func() error {
 			var legs []format.Leg
 			for i := first; i < min(first+format.MaxLegs, *rowCount); i++ {
@@ -55,6 +57,7 @@ func TestManyRowsOutlastARestartAndAWipe(t *testing.T) {
 			for {
 				receipt, err := n.Client.Submit(t.Context(), SignedBy(Alice, legs...))
 				if err == nil && receipt.Outcome.Status == format.Refused {
+					refused.Add(1)
 					continue
 				}
 				if opened.Add(int64(len(legs))); err != nil || receipt.Outcome.Status != format.Applied {
@@ -65,7 +68,7 @@ func TestManyRowsOutlastARestartAndAWipe(t *testing.T) {
 		})
 	}
 	Check(t, opening.Wait())
-	t.Logf("%d rows were opened in %v", opened.Load(), time.Since(began).Round(time.Second))
+	t.Logf("%d rows were opened in %v, and %d transactions refused", opened.Load(), time.Since(began).Round(time.Second), refused.Load())
 
 	// pay has each payer use its first reference through one node, and wants a code.
 	pay := func(v *Node, code string) {
