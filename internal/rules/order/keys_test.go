@@ -158,3 +158,17 @@ func TestNoKeyIsTakenBeforeFormat4(t *testing.T) {
 		g.wantEnded(tx, format.CodeNotAdopted)
 	}
 }
+
+// A stranger has used up the free rows, which keeps a newcomer from its references.
+func TestANewcomerNeedsNoRowToPayOnceWithAKey(t *testing.T) {
+	g := founded(t, account(2))
+	g.enact(leg("set", "format", 4))
+	g.wait(1000 * time.Hour)
+	kept := false
+	if referBesideAStranger(g, func(string, ...any) { kept = true }); !kept {
+		t.Fatal("a row is still free")
+	}
+	payment := g.keyed("invoice", time.Minute, "a")
+	g.wantEnded(g.again(payment))
+	g.wantEnded(g.again(payment), format.CodeDuplicate)
+}
