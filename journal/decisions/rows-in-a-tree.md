@@ -21,7 +21,10 @@ An account needs a row for references, replaced keys or credit. Each row had a t
 
 ## Measured
 
-`BenchmarkManyRows -rows 10000000`, once, on four cores of a machine with a load of over 100: a row takes 109 bytes of memory and 99 of log. Rebuilding the tree took 50 s, and ordering 4,000 references of as many accounts 132 ms. No network of processes has run with that many rows.
+`BenchmarkManyRows -rows 10000000`, once, on four cores of a machine with a load of over 100: a row takes 109 bytes of memory and 99 of log. Rebuilding the tree took 50 s, and ordering 4,000 references of as many accounts 132 ms.
+
+`go test ./e2e/history -run ManyRows -v -rows 10000000 -threads 3`, once, with two validators and the client on six cores: a sponsor opened ten million rows in 5 min 13 s. A height takes at most 2,048.
+Each node then held 2.1 GiB. One was ready 20 s after a kill and 57 s after a wipe, proved rows, and knew the references that had been used. The slowest of 64 payments took 66 to 126 ms. The network had no other load.
 
 ## Limits
 
