@@ -175,6 +175,9 @@ func TestTokensAreConservedThroughKillsAPauseAndAWipe(t *testing.T) {
 			if abroad != backing {
 				t.Errorf("bankB has %d of bankA's token, for which Port holds %d", abroad, backing)
 			}
+			if abroad > 0 {
+				settle(n, evm.Withdraw(name, "bankA-TD", abroad), into("bankA", "bankA-TD"))
+			}
 		}
 	}
 	if supplies[0]+supplies[1] != dollars {
