@@ -23,6 +23,8 @@ const (
 	// A validator is slow if its steps take so many percent of most others', and leastLoss more.
 	slowPercent, verySlowPercent = 120, 175
 	leastLoss                    = 2 * time.Millisecond
+	// Short heights have short steps, which that would hide. So one is slow, though not very, by this part of the interval too.
+	lossPart = 62
 )
 
 // speeds are the validators' step times. It reads no clock, and is safe for concurrent use.
@@ -69,16 +71,16 @@ func (s *speeds) hear(validator int, step time.Duration, now time.Time) {
 
 // isSlow reports whether over half of the power that tells its step time, and over a third of all, is much quicker than this
 // node. So an honest validator is, and the quickest of those is never slow.
-func (s *speeds) isSlow(roster genesis.Roster, very bool, now time.Time) bool {
-	percent := time.Duration(slowPercent)
+func (s *speeds) isSlow(roster genesis.Roster, very bool, interval time.Duration, now time.Time) bool {
+	percent, loss := time.Duration(slowPercent), min(interval/lossPart, leastLoss)
 	if very {
-		percent = verySlowPercent
+		percent, loss = verySlowPercent, leastLoss
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	tells := func(validator int) bool { return now.Sub(s.told[validator].at) < speedLife }
 	quicker := roster.Sum(func(validator int) bool {
-		return tells(validator) && s.told[validator].step < (s.own-leastLoss)*100/percent
+		return tells(validator) && s.told[validator].step < (s.own-loss)*100/percent
 	})
 	return 2*quicker > roster.Sum(tells) && quicker >= roster.Credible()
 }
@@ -106,5 +108,5 @@ func (x *Executor) Slow() bool { return x.isSlow(false) }
 func (x *Executor) Strained() bool { return x.strained.Load() }
 
 func (x *Executor) isSlow(very bool) bool {
-	return x.speeds.isSlow(x.history.Book().Now(), very, time.Now())
+	return x.speeds.isSlow(x.history.Book().Now(), very, x.interval(), time.Now())
 }

@@ -55,6 +55,25 @@ These were not measured by themselves.
 - **A proposer hands on after one build that takes over twice as long as its predecessors'.** The first version went by one predecessor's word, with which a single liar could take half of all heights.
 - **Over 70% of its cores, a validator asks for relief.** At 150,000 a second, 125 ms heights had cost a sixth less CPU.
 
+## On 100 machines
+
+`onset.json` ran once on 769b057b, which has all of the above but the fetch from any prevoter. **It missed every limit on a p99 but that of the withholding's onset.** The hosts were the worst yet: the median machine lost 13% of its time, and at least three lost over half.
+So it is no fair comparison with the earlier runs, whose median lost 8 or 9%.
+
+| p50, p99 in ms | Calm | A third paused | They wake | A third withholds | 100,000 a second | A region killed |
+|---|---|---|---|---|---|---|
+| Before | 304, 530 and 298, 418 | 460, 4,780 and 545, 1,165 | 326, 2,120 | 2,680, 8,850 | 402, 1,010 | 420, 610 |
+| Now | 292, 450 | 1,020, 3,260 | 306, 1,160 | 570, 1,180 | 400, 630 | 730, 1,500 |
+| A height now | 68 | 255 | 79 | 150 | 101 | 190 |
+
+- **Calm's tail is four slow builders.** From a transaction's arrival at the proposer to its decision, the p90 was 269 ms and the p99 347. Every height in that tail had a build of 68 to 144 ms, or followed one, where the median took 27.
+  Their steps took 4.3 to 8.4 ms against a median of 3.8, and a validator declined only above 6.6, since the rule allows 2 ms on top of a fifth. That allowance was chosen for heights of 125 ms, and now follows the interval.
+  By their mean steps, it would have kept out four of the seven builders that averaged 50 ms or more, where it could catch one. In `TestBadDay -day 22` the p99s are now 511, 794, 479 and 525, which is within the noise. No machines have run it.
+- **With a third paused, five machines set the pace, three of which lost 52 to 64%.** One took 230 ms to apply a height and 490 to verify one, where a good machine took 7 and 6, with about the same CPU time.
+  So they probably wait for their hosts at each wake-up. Running fewer threads on such a machine might help, and has not been tried.
+- **The risk showed.** As the pause began one straggler was a second behind, which made that onset's p99 1,590 ms. Eleven validators asked for relief in calm, and got none.
+- **At 100,000 a second the build is the interval:** 69 ms at the median, and 130 to 180 on slow builders.
+
 ## What is left
 
 - The gap at a change of proposer is a build, a trip and a verification, or about 85 ms. It comes at every eighth height, and so sets the calm p99.
