@@ -30,6 +30,8 @@ const (
 	// two seconds of the most that a validator can admit.
 	maxQueuedBytes = 32 << 20
 	maxUnanswered  = 1 << 17
+	// settleTogether is how many receipts are worth a goroutine.
+	settleTogether = 256
 	// streamCertificates is the modulus by which a stream leaves certificates out.
 	streamCertificates = 256
 )
@@ -252,7 +254,15 @@ func (c *Client) unpack(s *session, reply *apiv1.SubmitStreamResponse) (d delive
 	return d, nil
 }
 
+// settleAll ends the flights of some receipts. With its caller's part, that takes longer than any other step of a stream, so many are shared out.
 func (c *Client) settleAll(s *session, receipts []*Receipt) {
+	if len(receipts) >= 2*settleTogether {
+		var beside sync.WaitGroup
+		beside.Go(func() { c.settleAll(s, receipts[len(receipts)/2:]) })
+		c.settleAll(s, receipts[:len(receipts)/2])
+		beside.Wait()
+		return
+	}
 	for _, receipt := range receipts {
 		g := c.begin(receipt.ID)
 		for f := g.shard.flights[receipt.ID]; f != nil; f = f.twin {

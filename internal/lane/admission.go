@@ -12,7 +12,8 @@ import (
 
 // A submission is one caller's transactions, which wait for their signature check.
 type submission struct {
-	txs []*format.Tx
+	txs   []*format.Tx
+	split bool // it is one of several parts
 
 	done  chan struct{} // closed once the rest is set
 	right []bool
@@ -29,7 +30,7 @@ func (l *Lanes) check(ctx context.Context, txs []*format.Tx, verdicts []error) [
 	parts := min((len(txs)+least-1)/least, cap(l.admitters))
 	checkPart := func(i int) {
 		from, to := i*len(txs)/parts, (i+1)*len(txs)/parts
-		copy(hints[from:to], l.checkGroup(ctx, txs[from:to], verdicts[from:to]))
+		copy(hints[from:to], l.checkGroup(ctx, txs[from:to], verdicts[from:to], parts > 1))
 	}
 	var others sync.WaitGroup
 	for i := 1; i < parts; i++ {
@@ -44,8 +45,8 @@ func (l *Lanes) check(ctx context.Context, txs []*format.Tx, verdicts []error) [
 
 // checkGroup is check on one core. Whichever caller gets a checker uses it for all that wait.
 // So groups grow with the load, and nobody waits for one to fill.
-func (l *Lanes) checkGroup(ctx context.Context, txs []*format.Tx, verdicts []error) [][]signature.Hint {
-	s := &submission{txs: txs, done: make(chan struct{})}
+func (l *Lanes) checkGroup(ctx context.Context, txs []*format.Tx, verdicts []error, split bool) [][]signature.Hint {
+	s := &submission{txs: txs, split: split, done: make(chan struct{})}
 	l.mu.Lock()
 	l.submissions = append(l.submissions, s)
 	l.mu.Unlock()
@@ -73,7 +74,8 @@ func (l *Lanes) checkGroup(ctx context.Context, txs []*format.Tx, verdicts []err
 }
 
 // takeSubmissions returns the caller's own with the oldest of the others, or nothing if its own is taken already.
-// If it left its own behind, that would have no caller free to take an idle checker.
+// If it left its own behind, that would have no caller free to take an idle checker. It stops
+// at the part of a submission that has been split to be checked side by side.
 func (l *Lanes) takeSubmissions(own *submission) []*submission {
 	if !l.withdraw(own) {
 		return nil
@@ -82,6 +84,9 @@ func (l *Lanes) takeSubmissions(own *submission) []*submission {
 	defer l.mu.Unlock()
 	group := []*submission{own}
 	for txs := len(own.txs); txs < laneGroupTxs*l.pool.groupScale && len(l.submissions) > 0; txs += len(group[len(group)-1].txs) {
+		if l.submissions[0].split {
+			break
+		}
 		group = append(group, shift(&l.submissions))
 	}
 	return group
