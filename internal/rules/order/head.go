@@ -21,7 +21,12 @@ func headHash(head format.Head, charter format.Hash) format.Hash {
 func (s *State) HeadPart(name string) []byte { return s.headParts.Get(name) }
 
 // HeadPart returns the value that a part will have after the ordering's height, or nil.
-func (o *Ordering) HeadPart(name string) []byte { return o.headParts.Get(name) }
+func (o *Ordering) HeadPart(name string) []byte { return o.allHeadParts().Get(name) }
+
+// allHeadParts waits for that of the rows.
+func (o *Ordering) allHeadParts() format.HeadParts {
+	return o.WithHeadPart(format.RowsPart, o.rows.await().part).headParts
+}
 
 // WithHeadPart returns a copy of the ordering in which a part has that value.
 // A height before format 4 has no parts, and keeps its root.

@@ -68,6 +68,24 @@ type rowUpdate struct {
 	pieces   []keyset.Piece // one at most
 }
 
+// pendingRows is a [rowUpdate] that may still be under way. No application needs it, so a large one is hashed while they run the segments.
+type pendingRows struct {
+	work   jobs
+	update rowUpdate
+}
+
+// beginRowUpdate ends all other use of the sitting. It reads nothing that a state changes as it advances.
+func (t *sitting) beginRowUpdate(part []byte) *pendingRows {
+	p := new(pendingRows)
+	p.work.do(len(t.changed)*rowTxs, func() { p.update = t.updateRows(part) })
+	return p
+}
+
+func (p *pendingRows) await() rowUpdate {
+	p.work.Wait()
+	return p.update
+}
+
 // updateRows puts the rows that the cut has changed into the table. It takes the head's part after the height before.
 func (t *sitting) updateRows(part []byte) rowUpdate {
 	u, changed := rowUpdate{table: t.table, part: part}, make([]format.Row, 0, len(t.changed))
