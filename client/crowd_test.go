@@ -54,6 +54,34 @@ func TestASlowNetworkThatRefusesNothingStillGetsRoundANodeThatSwallows(t *testin
 	})
 }
 
+// A gateway that was sent more than its one node carries used to take that node for broken, and settled half as much.
+func TestAFullQueueIsNoFailureOfANodeThatStillDelivers(t *testing.T) {
+	for _, delivers := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newModel(t, 1)
+			m.run(time.Second)
+			s, waiting := m.nodes[0].session, new(stretch)
+			if delivers {
+				s.flow.deliver(time.Second, m.interval(), time.Now())
+			}
+			fill := func(bytes int) {
+				s.link.mu.Lock()
+				defer s.link.mu.Unlock()
+				s.queuedBytes += bytes
+			}
+			fill(maxQueuedBytes)
+			m.serial++
+			m.submit(waiting, m.serial)
+			fill(-maxQueuedBytes)
+			if avoided := len(m.router.reachable(time.Now(), anyone)) == 0; avoided == delivers {
+				t.Errorf("the node delivers: %t, and is avoided: %t", delivers, avoided)
+			}
+			m.run(2 * time.Second)
+			m.expect("after a full queue", waiting, 2*time.Second, 1)
+		})
+	}
+}
+
 func TestACrowdStillGetsRoundANodeThatSwallows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newModel(t, 4)

@@ -178,6 +178,11 @@ func (g *guard) dispatch(f *flight, endpoint int) {
 	f.try = try{endpoint: endpoint, sent: g.now, sentAt: g.Height(), suspect: suspect}
 	f.session = g.carry(f, endpoint, f.serial)
 	switch {
+	case f.session == nil && g.links()[endpoint].trails(g.now):
+		// It works as fast as it can. To avoid it until a probe has answered would leave it idle.
+		g.charge(f)
+		f.tries, f.sent = f.tries-1, time.Time{}
+		g.remind(f, f.Route.Retry.rest(g.now.Sub(f.launched)))
 	case f.session == nil:
 		g.fail(f, errQueueFull)
 	case f.Route.Retry.fixed():

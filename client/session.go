@@ -113,6 +113,12 @@ func (c *Client) send(endpoint int, sent sending, encoded []byte) *session {
 	return s
 }
 
+func (l *link) trails(now time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.session != nil && l.session.flow.trails(now)
+}
+
 // leave has the next transaction open another stream, and gives the present one some time for its receipts.
 func (l *link) leave(grace time.Duration) {
 	l.mu.Lock()
