@@ -135,9 +135,9 @@ func (e *evidence) hear(validator int, s signer.Statement) signer.Statement {
 }
 
 func (e *evidence) first(validator int, s signer.Statement) (signer.Statement, bool) {
-	for _, first := range slices.Backward(e.heard[validator]) {
-		if first.Competes(s) {
-			return first, true
+	for heard, i := e.heard[validator], len(e.heard[validator])-1; i >= 0; i-- { // Every vote comes here, so none is copied in vain.
+		if heard[i].Position == s.Position && heard[i].Competes(s) {
+			return heard[i], true
 		}
 	}
 	return signer.Statement{}, false

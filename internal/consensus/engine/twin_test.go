@@ -3,6 +3,7 @@ package engine
 import (
 	"crypto/ed25519"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -128,6 +130,40 @@ func TestTwoMachinesThatWaitDoNotShareAFence(t *testing.T) {
 		twins := a.fenceTwin()
 		if must.Get(s.Await(t.Context(), twins+20)); s.Status().LastSigned > twins {
 			t.Errorf("it signs above its twin's fence at height %d", twins)
+		}
+	})
+}
+
+// The first run is cut off and put aside while a copy of its disk and memo goes on, and so stands for a snapshot of memory that is resumed.
+// The newest certificates lack the copy's precommits, so they show nothing.
+func TestAResumedSnapshotLearnsOfItsLaterVotesFromThoseWhoBringItUpToDate(t *testing.T) {
+	const key = 0
+	var unheard atomic.Bool
+	inFlight(t, 4, func(a *arena) {
+		a.withhold = func(from, _ int, s signer.Statement) bool {
+			return from == key && s.Step == signer.Precommit && unheard.Load()
+		}
+	}, func(t *testing.T, a *arena) {
+		snapshot := a.seats[key]
+		link, copied := snapshot.plug, &seat{fs: snapshot.fs.CrashClone(vfs.CrashCloneCfg{}), chain: &fakeChain{self: key}}
+		check(t, copied.memo().Write(snapshot.memo().Read()))
+		snapshot.chain.unready.Store(true)
+		link.frozen.Store(true)
+		a.mu.Lock()
+		a.seats[key] = copied
+		a.mu.Unlock()
+		a.start(key)
+		a.failedRounds(1, 30)
+		unheard.Store(true)
+		a.failedRounds(1, 30)
+		a.stop(key)
+		a.mu.Lock()
+		a.seats[key], snapshot.plug = snapshot, link
+		a.mu.Unlock()
+		link.frozen.Store(false)
+		snapshot.chain.unready.Store(false)
+		if !a.within(10*time.Second, func() bool { return snapshot.voter.signer.Record().Abstain > 0 }) {
+			t.Error("it has gone on by its old record")
 		}
 	})
 }
