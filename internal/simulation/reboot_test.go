@@ -47,12 +47,14 @@ func (n *node) awaitsTheFaulty() bool {
 }
 
 // isAQuorumThatAwaitsTheFaulty reports whether a key that needs no other's vote waits for peers, and only for faulty ones.
+// If every peer has lost its record, none can ever answer it.
 func (n *node) isAQuorumThatAwaitsTheFaulty() bool {
 	awaited := n.life.engine.Status().Awaited
+	remembers := func(other *node) bool { return other != n && other.power > 0 && !other.forgetful }
 	return awaited != nil && n.isQuorum(n.auditor.decided+2, func(other *node) bool { return other == n }) &&
-		!slices.ContainsFunc(n.validators(), func(other *node) bool {
+		(!slices.ContainsFunc(n.validators(), remembers) || !slices.ContainsFunc(n.validators(), func(other *node) bool {
 			return other.power > 0 && !other.isOut() && slices.Contains(awaited, n.rosterAt(forever)[other.peer].Name)
-		})
+		}))
 }
 
 // couldHideAQuorum counts the half in the largest unit that divides every power, since no validators hold a part of that.

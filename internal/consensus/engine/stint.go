@@ -126,7 +126,7 @@ func (v *voter) voidMemo(other uint64) {
 
 // awaitedByQuorumKey names the validators for which a key that is a quorum by itself waits, although it needs no votes of theirs:
 // only they can show that it has run on another machine. Unless it has never signed, it must hear over half of their power from those
-// whose memos prove that they have forgotten nothing, or else all. No timer ends that wait, since after a fail-back such a key
+// whose memos prove that they have forgotten nothing, or else all, and one with a record. No timer ends that wait, since after a fail-back such a key
 // would fork the chain alone. Its operator can, whose recovery hears all that are not gone.
 func (e *Engine) awaitedByQuorumKey() []string {
 	v := e.voter
@@ -135,15 +135,14 @@ func (e *Engine) awaitedByQuorumKey() []string {
 	}
 	g := e.greeting
 	for _, r := range []*roster{e.inForce(), e.vouching()} {
-		isHalf := func(some func(validator int) bool) bool { return 2*r.weigh(some) > r.members.Total()-r.power(v.self) }
-		if r.power(v.self) < r.quorum || isHalf(func(i int) bool { return g.hasVouched(i) && !g.hasDoubts(i) }) {
+		if own := r.power(v.self); own < r.quorum || 2*r.weigh(func(i int) bool { return g.hasVouched(i) && !g.hasDoubts(i) }) > r.members.Total()-own {
 			continue
 		}
 		if silent := r.namesBut(func(i int) bool { return i == v.self || g.hasAnswered(i) }); silent != nil {
 			return silent
 		}
-		if !isHalf(g.hasRecord) {
-			return r.namesBut(func(i int) bool { return i == v.self || g.hasRecord(i) })
+		if r.weigh(g.hasRecord) == 0 {
+			return r.namesBut(func(i int) bool { return i == v.self })
 		}
 	}
 	return nil

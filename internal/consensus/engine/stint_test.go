@@ -200,7 +200,13 @@ func TestAKeyThatIsAQuorumByItselfTakesNoLossOfMemoryForAnAnswer(t *testing.T) {
 		lose   func(a *arena, first *seat, image *vfs.MemFS) // the image is of the largest peer, from before the move
 	}{
 		"its largest peer is wiped": {[]int64{80, 12, 4, 4}, func(a *arena, _ *seat, _ *vfs.MemFS) { a.seats[1].fs = vfs.NewMem(); a.start(1) }},
-		"that is rolled back":       {[]int64{80, 12, 4, 4}, func(a *arena, _ *seat, image *vfs.MemFS) { a.seats[1].fs = image; a.start(1) }},
+		"all its peers are wiped": {[]int64{80, 12, 4, 4}, func(a *arena, _ *seat, _ *vfs.MemFS) {
+			for i := 1; i < 4; i++ {
+				a.seats[i].fs = vfs.NewMem()
+				a.start(i)
+			}
+		}},
+		"its largest peer is rolled back": {[]int64{80, 12, 4, 4}, func(a *arena, _ *seat, image *vfs.MemFS) { a.seats[1].fs = image; a.start(1) }},
 		"it has lost its stints": {[]int64{90, 4, 3, 3}, func(a *arena, first *seat, _ *vfs.MemFS) {
 			check(a.t, errors.Join(first.fs.Remove("signer/stints.0"), first.fs.Remove("signer/stints.1")))
 		}},
