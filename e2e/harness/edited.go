@@ -37,7 +37,7 @@ func BuildWithEdits(t *testing.T, edits ...Edit) string {
 	}
 	overlay, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "megablock")
 	Check(t, os.WriteFile(overlay, must.Get(json.Marshal(map[string]any{"Replace": replaced})), 0o600))
-	cmd := exec.CommandContext(t.Context(), "go", "build", "-pgo=off", "-overlay", overlay, "-o", program)
+	cmd := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", program)
 	if HasRaceDetector() {
 		cmd.Args = append(cmd.Args, "-race")
 	}

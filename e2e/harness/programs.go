@@ -55,7 +55,7 @@ func build(pkg string, flags ...string) (string, error) {
 	name := path.Base(pkg) + strings.Join(flags, "")
 	defer lockOneOf(name).Close()
 	shared, own := filepath.Join(sharedDir, name), filepath.Join(ownDir, path.Base(pkg))
-	cmd := exec.Command("go", "build", "-pgo=off", "-o", shared)
+	cmd := exec.Command("go", "build", "-o", shared)
 	cmd.Args = append(append(cmd.Args, flags...), pkg)
 	cmd.Dir, cmd.Env = root, environment
 	if output, err := cmd.CombinedOutput(); err != nil {

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"runtime/pprof"
 	"sync"
 	"testing"
 	"time"
@@ -47,19 +46,10 @@ var (
 // TestMain lets the test binary serve as an application's process.
 func TestMain(m *testing.M) {
 	if app, ok := apps.Lookup(os.Getenv("MEGABLOCK_APPLICATION")); ok {
-		defer profile(app.Name)()
 		appkit.Main(app)
 		return
 	}
 	os.Exit(m.Run())
-}
-
-// profile writes one of this process until it is stopped, if the variable PROFILES names a directory.
-func profile(name string) (stop func()) {
-	if dir := os.Getenv("PROFILES"); dir != "" {
-		check(pprof.StartCPUProfile(must.Get(os.Create(filepath.Join(dir, name+".cpu.pprof")))))
-	}
-	return pprof.StopCPUProfile
 }
 
 // BenchmarkReplay times a node from its first request to a peer until every
