@@ -19,6 +19,8 @@ const (
 	// LastChance is how long a peer that has not declined may take, when enough others have pruned
 	// a piece. It is also how long a peer's failed reads are taken for a fault that will pass.
 	LastChance = 10 * time.Second
+	// On a quick link, so many further holders of a piece do not double its patience. With a third silent, 1 piece in 27 has three such in a row.
+	quickCopies = 2
 	// againEvery separates the turns of a peer that fails, while another's call keeps a search going.
 	againEvery = time.Second
 )
@@ -104,7 +106,11 @@ func (s *search) overdue(now time.Time, trip time.Duration) bool {
 		return true
 	}
 	last := len(s.open) - 1
-	return now.Sub(s.open[last].sent) >= min(max(s.patience+trip, 2*s.usual)<<min(last, 8), AttemptTimeout)
+	doublings := min(last, 8)
+	if s.patience < patience { // The link is quick, so its holders are probably silent.
+		doublings = max(doublings-quickCopies, 0)
+	}
+	return now.Sub(s.open[last].sent) >= min(max(s.patience+trip, 2*s.usual)<<doublings, AttemptTimeout)
 }
 
 // hear notes that a peer has not served the piece. One that goes on failing to read its batch log counts
