@@ -298,6 +298,33 @@ func TestANodeSkipsAShortReplayOnlyIfItsApplicationsLeap(t *testing.T) {
 	}
 }
 
+// Its first links are to neighbours that were killed with it, and have a height more.
+func TestANodeSoonAsksAgainWhetherToJump(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{})
+	n.grow(4*window, 0)
+	var volume atomic.Int64
+	for _, peer := range n.nodes[1:validators] {
+		peer.face.behave(func(context.Context, request, func(request) page) page {
+			return page{payload: inventory{volume: int(volume.Load())}.encode()}
+		})
+	}
+	o := n.restart(0, vfs.NewMem(), Config{Snapshots: true, Applications: []protocol.Application{n.host("", false).(*chunked).Host}})
+	volume.Store(1000)
+	began := time.Now()
+	if o.wantSnapshot(n.ctx, 1, false) {
+		t.Fatal("it jumps over next to nothing")
+	}
+	if pause := time.Until(o.nextSurvey); pause > feed.PollEvery+time.Since(began) {
+		t.Errorf("it asks again after %v", pause)
+	}
+	volume.Store(2 * replayBytesPerSec)
+	o.nextSurvey = time.Time{}
+	if began = time.Now(); o.wantSnapshot(n.ctx, 1, false) && o.nextSurvey.Sub(began) < surveyEvery {
+		t.Error("it would soon jump again")
+	}
+}
+
 // Its heights have taken a second each, where the interval is 50 ms.
 func TestANodeJudgesItsLagByTheTimeThatHeightsHaveTaken(t *testing.T) {
 	t.Parallel()
