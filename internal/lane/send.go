@@ -75,7 +75,9 @@ func (s *sender) due(weight int, period time.Duration, now time.Time) time.Time 
 	if !s.escorted || weight > escortWeight || now.Sub(s.left) >= idleAfter {
 		return s.left.Add(period)
 	}
-	if weight >= packetWeight {
+	if weight >= packetWeight && s.height <= period*3/2 { // The next vote is about to come.
+		return s.left.Add(max(period, s.height*4/3))
+	} else if weight >= packetWeight {
 		return s.left.Add(min(max(s.height*2/5, period), 2*period))
 	}
 	if s.voted.After(s.left) {

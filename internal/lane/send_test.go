@@ -47,6 +47,7 @@ func TestBatchesShareThePacketsOfVotes(t *testing.T) {
 		every        int // milliseconds between submissions
 		more         int // transactions in each, beyond the first
 		silent, slow bool
+		brisk        bool // heights take 68 ms, and its votes are 13 and 55 ms apart
 		mostAlone    int
 		longest      time.Duration
 	}{
@@ -55,6 +56,7 @@ func TestBatchesShareThePacketsOfVotes(t *testing.T) {
 		"300,000 a second": {every: 1, more: 2, mostAlone: 81, longest: 25 * time.Millisecond},
 		"and slow heights": {every: 1, more: 2, slow: true, mostAlone: 41, longest: 50 * time.Millisecond},
 		"at half the pace": {every: 3, slow: true, mostAlone: 10, longest: 100 * time.Millisecond},
+		"short heights":    {every: 3, brisk: true, mostAlone: 1, longest: 55 * time.Millisecond},
 		"without votes":    {every: 16, silent: true, mostAlone: 21, longest: 100 * time.Millisecond},
 	} {
 		onStage(t, 100, func(t *testing.T, s *stage) {
@@ -69,10 +71,14 @@ func TestBatchesShareThePacketsOfVotes(t *testing.T) {
 			if c.slow {
 				height *= 2
 			}
+			second := height/3 + 1
+			if c.brisk {
+				height, second = 68, 13
+			}
 			l.sender.height, l.sender.ordered = time.Duration(height)*time.Millisecond, time.Now()
 			running.Go(func() { _ = l.send(ctx) })
 			for ms := range 2100 {
-				if phase := ms % height; !c.silent && (phase == 0 || phase == height/3+1) {
+				if phase := ms % height; !c.silent && (phase == 0 || phase == second) {
 					escort.Broadcast(mesh.Topic{Class: mesh.Votes}, nil)
 				}
 				for i := 0; i <= c.more && ms%c.every == 0 && ms < 2000; i++ {
