@@ -73,3 +73,12 @@ That is 3%. It does nothing for a machine whose host takes its time, since the c
 5. **Compute the coming proposers once.** `findListeners` asks the engine about each validator in turn, 20 to 40 times a second.
 
 Votes still have no priority on the processor, nor on the wire beyond connections of their own.
+
+## On 100 machines at 50 ms
+
+One healthy node used 1.7 cores in calm, at 14.6 heights a second, and 1.0 with a third paused, at 4. So a height costs it about 65 ms, or somewhat less since it also had fewer peers, and 30,000 transactions a second about 0.76 cores.
+**That is not halved, and a starved node that trails spent as much as a healthy one.** On the starved ones a sync took 15 to 20 ms in place of 1 to 3, and a call for the status 21 in place of 0.4: whatever sleeps waits for the host.
+
+A profile of 24 validators on one machine puts the part that grows with the peers at: Go's scheduler 9%, sockets and TLS 8.5%, votes 7%, result reports 2.8%, batches 2.5%, and finding the coming proposers 1.5%. Only [fewer packets](packets.md#short-heights) touch the first two.
+
+Sending a height's first prevote with the precommit below it would halve the votes' packets at best, and costs no time where the prevote is ready first. But the pace keeps blocks from queueing, so in calm it mostly is not. It was not built.

@@ -162,3 +162,8 @@ This is a profile of the starved core in `trailing.json` while the quorum needed
 | 5% each | Reading and parsing batches, and results with their roots |
 | 2% | The index of histories |
 | 25% | The runtimes, local sockets, and all that is under 2% |
+
+### The first survey
+
+Among 100 machines, 4 of 12 killed validators whose logs were read began their jump 6 to 8 s after they had started, and the quickest after 0.6. Three of those logs show that their first links were to their own region, which had been killed with them.
+Those peers had next to nothing to replay, and the next survey came 5 s later. After such an answer the pause now begins at 100 ms and doubles. That has not run on those machines.

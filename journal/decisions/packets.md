@@ -60,3 +60,15 @@ Sixteen validators were given the period of 100, and each the 300 transactions a
 
 That is a sixth fewer. The CPU did not move measurably, since sixteen have a sixth of the packets of 100, and loopback's are cheap. With packets of 1,500 bytes such a batch fills two, which Linux acknowledges at once, so it will gain less.
 The votes' sockets also have Linux's interactive priority now. That acts only in a queue with bands on a full uplink, and was not measured.
+
+## Short heights
+
+On 100 machines in calm, with heights of 68 ms, a validator made 43 writes a second to each peer, of which 29 were votes. Its two votes are about 13 and 55 ms apart, so a lane's timer of 50 ms went off just before a vote at nearly every height.
+While heights take at most one and a half periods, a small batch now waits for up to four thirds of a height.
+
+| `TestBadDay -day 24 -among 100 -scale 4 -packet 350us -seconds 8`, with the period of 100; seeds 1 to 3 | Before | After |
+|---|---|---|
+| Writes a second | 1,140; 1,148; 1,133 | 944; 932; 940 |
+| The median machine's cores | 1.2; 1.2; 1.2 | 1.1; 1.1; 1.0 |
+| p50 in ms | 260; 267; 256 | 259; 262; 260 |
+| p99 | 373; 414; 361 | 350; 379; 372 |

@@ -67,4 +67,7 @@ A spare now keeps its place for twice the slowest of those, and a call is overdu
 The two changes were not measured apart, since the second cause needs the first. With rare large heights on a thin link, honest peers now send up to 0.09 more of the bytes, and most of those scenes take up to a tenth longer.
 The slowest of them took 77 to 120 s in 13 runs before, and 78 to 184 s after.
 
+That test then failed in 2 of 100 runs, with 1.1 and 1.2 s: three or four holders in a row were silent, and each doubled the patience. On a quick link the first two further holders no longer do, and the worst of 100 runs is 740 ms.
+A copy that came sooner also came too soon to show a stall, so the blame for one now goes by the same patience.
+
 More spares at the start had been tried on a model, and left the worst case at 4.4 s: whatever their number, all can go to silent peers.
