@@ -69,10 +69,26 @@ So it is no fair comparison with the earlier runs, whose median lost 8 or 9%.
 - **Calm's tail is four slow builders.** From a transaction's arrival at the proposer to its decision, the p90 was 269 ms and the p99 347. Every height in that tail had a build of 68 to 144 ms, or followed one, where the median took 27.
   Their steps took 4.3 to 8.4 ms against a median of 3.8, and a validator declined only above 6.6, since the rule allows 2 ms on top of a fifth. That allowance was chosen for heights of 125 ms, and now follows the interval.
   By their mean steps, it would have kept out four of the seven builders that averaged 50 ms or more, where it could catch one. In `TestBadDay -day 22` the p99s are now 511, 794, 479 and 525, which is within the noise. No machines have run it.
-- **With a third paused, five machines set the pace, three of which lost 52 to 64%.** One took 230 ms to apply a height and 490 to verify one, where a good machine took 7 and 6, with about the same CPU time.
-  So they probably wait for their hosts at each wake-up. Running fewer threads on such a machine might help, and has not been tried.
+- **With a third paused, five machines set the pace, three of which lost 52 to 64%.** One took 230 ms to apply a height and 490 to verify one, where a good machine took 7 and 6.
+  Their busy and stolen time came to about 90%, so they had no CPU left, and only less work for each height can help them much.
 - **The risk showed.** As the pause began one straggler was a second behind, which made that onset's p99 1,590 ms. Eleven validators asked for relief in calm, and got none.
 - **At 100,000 a second the build is the interval:** 69 ms at the median, and 130 to 180 on slow builders.
+
+## A slow voter's queue
+
+With a third paused, the median transaction waited 129 ms for its cut, and then 712 for the decision. The slow voters were two blocks behind, which the model above lacks, since its verifications cost almost nothing.
+So we tried three more rules on whole nodes: `TestBadDay -day 13 -among 30 -steal 1.3 -fault paused -seconds 14`. Two seeds are left out, in which some clients were never answered under any rule.
+
+| The cut also waits | Seeds | Mean p50, p99 in ms | Honest rounds lost |
+|---|---|---|---|
+| For nothing | 15 | 801, 2,304 | 8 |
+| **For the polka two below** | 15 | 680, 1,898 | 2 |
+| For nothing | The first 4 | 801, 2,807 | 5 |
+| For the parent's polka, while polkas take over 250 ms | 4 | 1,863, 4,545 | 1 |
+| For as long as polkas take, less 120 ms | 4 | 905, 2,836 | 3 |
+
+The second won on the p99 in only 11 of the 15 seeds, so its gain is not certain. It would lengthen a calm height by about 5 ms, and so applies only while a trip takes over two intervals. The table was measured without that condition.
+A first condition, that the open height's polka be late, let three blocks go out together after each wait.
 
 ## What is left
 

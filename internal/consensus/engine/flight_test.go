@@ -301,3 +301,19 @@ func TestAProposerThatStopsHalfwayThroughAProposalCostsNoRound(t *testing.T) {
 		}
 	})
 }
+
+// The quorum needs a voter that takes long over each block. A third would only wait behind the other two, and grow stale.
+func TestNoThirdBlockIsCutBehindASlowVoter(t *testing.T) {
+	const work, verifying = 20 * time.Millisecond, 600 * time.Millisecond
+	inRegionsAt(t, shortInterval, 0, []int64{3, 3, 2, 2}, func(t *testing.T, r *rig) {
+		r.work.Store(int64(work))
+		r.strike(fault{verifying: verifying}, 2, 3)
+		r.watch(8 * time.Second)
+		heights := r.watch(5 * time.Second)
+		for i, h := range heights[2:] {
+			if gap := h.began.Sub(heights[i].began); gap < work+2*rigTrip+verifying {
+				t.Errorf("height %d was cut %v after the one two below it", h.height, gap)
+			}
+		}
+	})
+}
