@@ -19,3 +19,17 @@ A release that lacks the format still applies the vote, and stops when it would 
 
 **Programs.** The node hashes what its child really runs, and only once the council has named a hash. We considered having the application report its own, which would also cover one that the operator runs. But every kit would have to do it, and every start would pay for it.
 A node does not refuse another program: a mended build must be able to free an application that is stuck, before any vote.
+
+## Measured
+
+`go test ./e2e/upgrade -run RollsTo -v -threads 5 -rolling-rate RATE` has four validators and their one client on 24 cores of a busy machine, with heights of 125 ms. Three nodes are restarted with the later build, one goes back and forward again, and the council passes the format.
+Every payment is between the same two accounts. There is one run of each rate.
+
+| Offered a second | Settled, the drain included | Longest gap between receipts, ms | p99 while rolling, going back and passing the format, ms | Failed |
+|---|---|---|---|---|
+| 60,000 | 57,000 | 258 | 453, 275, 239 | 0 |
+| 75,000 | 47,000 | 304 | 3,871, 3,109, 1,750 | 0 |
+| 100,000 | 64,000 | 375 | 4,220, 8,797, 23,919 | 0 |
+
+So this setting peaks near 60,000 a second, and neither there nor beyond it did receipts pause for half a second. We did not find what limits it. `trial` reaches over twice that on a quiet machine, and no upgrade has rolled at such a rate.
+Six earlier runs on 32 quiet cores, at 50,000 a second or less, had a longest gap of 173 ms.

@@ -34,3 +34,16 @@ Doubling that queue more than halved the refusals in `third` and raised those in
 ## Faults with references and rows
 
 `retail.json` with a stream of banks that change their keys, at 780 a second with 20 s of retention, on a machine with a load of up to 620: no violation and nothing unanswered through its pause, hang and wipe. It missed all three limits on latency, by up to 20 s.
+
+## Keys and one busy payer, with heights of 50 ms
+
+`trial run workloads/keys.json --cores 4 --retention 512MiB`, twice on `0960f79c`, with six more cores for the generator, on a busy machine. The workload itself asks for six cores a validator, and has not run so.
+
+| | First run | Second run |
+|---|---|---|
+| CPU of a plain payment at 50,000 a second, µs | 37.2, 36.9 | 38.0, 37.0 |
+| With a key and a deadline | 42.0, 41.4 | 42.3, 41.9 |
+| One account with keys, offered 100,000 a second: settled | 96,670 | 100,220 |
+| Its p99, ms, against a limit of 600 | **1,500** | **1,035** |
+
+A key and a deadline cost 1.11 to 1.13 times a plain payment. One account's rate is carried, but on four cores with a queue. In the first run the generator was late too.
