@@ -20,8 +20,7 @@ type segmentWriter struct {
 	records []record   // of the current region
 	seen    []position // a hash table of each key's last one among those
 
-	changed  []trie.Change // each key once, with its path, sorted
-	inBucket []trie.Change // scratch
+	changed []trie.Change // each key once
 }
 
 // A piece is entries of one step.
@@ -75,19 +74,18 @@ func (d *disk) writeSegment(steps []wayBack, to format.Height) (writtenSegment, 
 	var later [trie.Regions][]byte
 	var cells [shortcutCell][]byte
 	sorted := w.sorted()
-	w.changed = make([]trie.Change, 0, len(sorted)/2)
+	w.changed = make([]trie.Change, 0, len(sorted)/3)
 	for region := range trie.Regions {
 		w.fill(&cells, sorted[:w.counts[region]])
-		trie.SetPaths(w.inBucket)
-		w.changed, w.inBucket = trie.AppendSortedWithin(doubled(w.changed, len(w.inBucket)), w.inBucket, trie.BucketBits), w.inBucket[:0]
 		write(firstCell, region, cells[firstCell])
 		later[region], sorted = bytes.Clone(cells[laterCell]), sorted[w.counts[region]:]
 	}
 	for region := range trie.Regions {
 		write(laterCell, region, later[region])
 	}
+	trie.SetPaths(w.changed)
 	err := table.finish()
-	return writtenSegment{s, table.paths, w.changed}, err
+	return writtenSegment{s, table.paths, trie.Sorted(w.changed)}, err
 }
 
 // locatedKeys is how many keys are hashed together.
@@ -159,7 +157,7 @@ func (w *segmentWriter) fill(cells *[shortcutCell][]byte, entries []entry) {
 		last := w.lastOf(r.key)
 		if *last == 0 {
 			if cells[firstCell] = r.append(cells[firstCell]); e.region >= trie.FirstBucket {
-				w.inBucket = append(w.inBucket, trie.Change{Key: r.key})
+				w.changed = append(doubled(w.changed, 1), trie.Change{Key: r.key})
 			}
 		} else if w.records[*last-1].step < r.step {
 			cells[laterCell] = r.append(cells[laterCell])

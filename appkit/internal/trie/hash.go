@@ -140,23 +140,19 @@ func (c *Change) Prefetch() {
 func Sorted(changes []Change) []Change { return AppendSorted(make([]Change, 0, len(changes)), changes) }
 
 // AppendSorted appends what [Sorted] returns.
-func AppendSorted(sorted, changes []Change) []Change { return AppendSortedWithin(sorted, changes, 0) }
-
-// AppendSortedWithin is [AppendSorted] for paths that agree in their first bits, which are at most 48.
-func AppendSortedWithin(sorted, changes []Change, depth int) []Change {
+func AppendSorted(sorted, changes []Change) []Change {
 	// Paths are uniform, so one counting pass leaves few changes in each
 	// bucket. Sorting positions spares the moves of whole changes.
 	width := min(bits.Len(uint(len(changes)/2)), 16)
-	bucket := func(c *Change) uint64 { return binary.BigEndian.Uint64(c.Path[:]) << depth >> (64 - width) }
-	var few [512]int32 // spares an allocation for each of a save's buckets
-	room := append(few[:0], make([]int32, 1<<width+1+len(changes))...)
-	ends, order := room[:1<<width+1], room[1<<width+1:]
+	bucket := func(c *Change) uint64 { return binary.BigEndian.Uint64(c.Path[:]) >> (64 - width) }
+	ends := make([]int32, 1<<width+1)
 	for i := range changes {
 		ends[bucket(&changes[i])+1]++
 	}
 	for b := 1; b < len(ends); b++ {
 		ends[b] += ends[b-1]
 	}
+	order := make([]int32, len(changes))
 	for i := range changes {
 		b := bucket(&changes[i])
 		order[ends[b]] = int32(i)
