@@ -5,9 +5,13 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"runtime"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"tidewater.example/megablock/internal/base/rawsock"
 )
 
 // A direct connection carries the service's calls without gRPC, one at a time, where both ends of a Unix socket are
@@ -34,12 +38,35 @@ var methodNames = []string{"Execute", "Expect", "Seal", "Commit", "Query"}
 // A directConn reads and writes frames.
 type directConn struct {
 	*net.UnixConn
+	quiet  net.Conn
 	reader *bufio.Reader
+	frame  []byte // scratch
 }
+
+// An ordinary system call wakes the runtime's monitor thread, which then wakes itself every 20 µs for a while. That took a twentieth of
+// the applications' CPU on small heights. But only the monitor preempts goroutines, and reads the network while all processors are
+// busy. So a call leaves it asleep only if it is small and there are processors to spare, and a server has it look every monitorEvery.
+const (
+	quietBytes   = 32 << 10
+	quietProcs   = 4
+	monitorEvery = 250 * time.Millisecond
+)
+
+// wayFor returns the connection by which so many bytes go.
+func (c *directConn) wayFor(bytes int) net.Conn {
+	if bytes > quietBytes || runtime.GOMAXPROCS(0) < quietProcs {
+		return c.UnixConn
+	}
+	return c.quiet
+}
+
+func (c *directConn) Read(b []byte) (int, error) { return c.wayFor(len(b)).Read(b) }
 
 func newDirectConn(conn *net.UnixConn) *directConn {
 	_ = conn.SetWriteBuffer(socketBytes)
-	return &directConn{conn, bufio.NewReader(conn)}
+	c := &directConn{UnixConn: conn, quiet: rawsock.Wrap(conn)}
+	c.reader = bufio.NewReaderSize(c, quietBytes)
+	return c
 }
 
 // greet sends the greeting, and reports whether the other end has too.
@@ -53,8 +80,13 @@ func (c *directConn) greet() bool {
 }
 
 func (c *directConn) send(tag byte, message []byte) error {
-	frame := net.Buffers{binary.BigEndian.AppendUint32([]byte{tag}, uint32(len(message))), message}
-	_, err := frame.WriteTo(c.UnixConn)
+	c.frame = binary.BigEndian.AppendUint32(append(c.frame[:0], tag), uint32(len(message)))
+	frame := net.Buffers{c.frame, message}
+	if len(message) <= quietBytes { // Only the ordinary way can gather.
+		c.frame = append(c.frame, message...)
+		frame = net.Buffers{c.frame}
+	}
+	_, err := frame.WriteTo(c.wayFor(len(message)))
 	return broken(err)
 }
 

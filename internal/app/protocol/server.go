@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/wait"
 	pb "tidewater.example/megablock/proto/megablock/application/v1"
 )
 
@@ -24,6 +25,11 @@ func Serve(ctx context.Context, listener *Listener, app Application) error {
 	direct := &directServer{TransportCredentials: listener.creds, ctx: ctx, handlers: map[string]grpc.MethodHandler{}}
 	defer direct.serving.Wait()
 	defer stop()
+	direct.serving.Go(func() {
+		for wait.Sleep(ctx, monitorEvery) { // The monitor sleeps until the next timer.
+			continue
+		}
+	})
 	grpcServer := grpc.NewServer(
 		grpc.Creds(direct),
 		grpc.ForceServerCodecV2(codec{}),
