@@ -25,7 +25,23 @@ The proposer now leaves such an application to settle once a quorum has run it, 
 | The same, while another has had work within a second | 200 in both. But on a busy machine small applications wait for cores, and would be left behind although the height takes as long anyway. Their users are several percent of all. |
 | **Only the slowest, if it takes over twice as long as the next, and that quarter more** | Chosen. Floods in two applications at once are still waited for. |
 
-## Bundles are not mended
+## Bundles
 
-A proposer gives bundles 150 ms however short the interval, and the voters then run their legs again. A fifth more would allow one or two bundles of 10 ms a height, so the scheduler would need a quota for each application.
-The obvious measure, a copy's time for each item, includes the fixed time of a call. On a slow socket or a crowded machine that would hold cheap bundles to one a height, for good. It needs the cost of one more leg, which nothing measures yet.
+A proposer gave bundles 150 ms however short the interval, and the voters then ran their legs again. An application with costly legs now has a quota.
+
+The obvious measure, a copy's time for each item, includes the fixed time of a call. On a slow socket that would hold cheap bundles to one a height, for good.
+So a copy compares its longest run of legs with one of half or twice the size, and takes the slope. While all runs are alike it takes their mean, and the quota itself then makes the next one differ.
+A short budget for the call would need no estimate, but a first leg that outlasts it is listed as an overrun, and a wait for a core would cut off honest ones.
+
+`TestCostlyBundlesDelayNoOtherApplication` is the scene above at 50 ms, where calm has a p99 of 200 ms.
+
+| The flood | Before | A quarter of the interval | A fifth |
+|---|---|---|---|
+| Legs of 10 ms that take a fifth of the time | 250 | 230 | 230 |
+| Those, for twice the time there is | 499 | 232 | 232 |
+| Legs of 2 ms, for twice the time | | 244 | **238** |
+
+We first counted as bystanders only the singles of the last second. The first ones after a silence then met heights without a quota, and the last row had 408.
+
+**The price** is that costly bundles get a fifth of a core where they had up to half. A flooded application's cheap bundles share its quota, and a run of those opens it again.
+So the flood's first heights are still long, and so are those of a flood that mixes both kinds.
