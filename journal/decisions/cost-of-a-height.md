@@ -1,7 +1,7 @@
 # What a height costs, when there are twenty a second
 
 **The problem.** At 50 ms a proposer's 33 ms of fixed work would take two thirds of a core, and a build of 104 ms would span two heights.
-We wanted an idle application to cost nothing, and `BenchmarkFlood` to reach 1.8 times the 389,000 a second of ee4f8228. **Neither has been reached.**
+We wanted an idle application to cost nothing, and `BenchmarkFlood` to reach 1.8 times the 389,000 a second of ee4f8228. **Neither has been reached.** [A later look](serial-path.md) found what bounds the flood.
 
 ## How it is measured
 

@@ -37,11 +37,17 @@ A shared Xeon ran two programs side by side, since one after another they differ
 | A save takes its changed keys from its segment of the log | Saves, in the same profile as the first row | 5.4 | 4.0 |
 | Small calls leave the runtime's monitor asleep | The applications, heights of 1,500, four pairs | 28.6, 29.3, 29.4, 29.2 | 28.1, 27.8, 28.0, 27.4 |
 | Long numbers, a read's copy, a lock for each single, a lock for each posted key | Execution, in that profile | 11.0 | 10.7 |
-| A rehearsal scouts its first bundle like any other | Calls of a build of 1,500, counted by hand in three | about 55 | about 46 |
+| A rehearsal scouts its first bundle like any other | Three builds of 1,500 had made 2 to 8 calls for that alone. No time shows it. | | |
 | The rows' tree is hashed while the segments run | Not timed. Among 100 it took a sixth of ordering's CPU. | | |
 | The bundles' results are hashed beside the check of the transcript | Not timed. It took a third of settling. | | |
 | A state that just fits its memory gets no pages | Not timed. Among 100, announcing to lending took 1.5% of the node. | | |
-TOGETHER
+| **All,** against 6fe4d6a9, three pairs on four cores each | The applications, heights of 1,500 | 27.2, 28.9, 29.2 | 24.7, 26.8, 26.4 |
+| | The node | 11.6, 12.5, 12.3 | 11.3, 11.6, 11.9 |
+| | A build's median, in ms | 13.0, 14.5, 13.5 | 12.3, 13.1, 12.3 |
+| | The applications in a flood of 12,500 a cut, in µs a transaction | 12.3, 11.1, 13.0 | 11.0, 10.3, 11.9 |
+| | That flood, in thousands a second | 146, 170, 126 | 154, 172, 129 |
+
+On 16 shared cores the flood carried 322, 347 and 296 thousand before, and 328, 335 and 298 with an earlier set of these changes. So it has not moved.
 
 The benchmark's window is small and has one expiry a height. Among 100 at 200,000 a second, Go's maps for it took 7% of the node, so the first row should gain more there.
 

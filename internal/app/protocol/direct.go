@@ -46,6 +46,7 @@ type directConn struct {
 // An ordinary system call wakes the runtime's monitor thread, which then wakes itself every 20 µs for a while. That took a twentieth of
 // the applications' CPU on small heights. But only the monitor preempts goroutines, and reads the network while all processors are
 // busy. So a call leaves it asleep only if it is small and there are processors to spare, and a server has it look every monitorEvery.
+// See journal/decisions/serial-path.md.
 const (
 	quietBytes   = 32 << 10
 	quietProcs   = 4
