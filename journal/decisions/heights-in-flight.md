@@ -8,7 +8,7 @@ A height took three trips, and a transaction waited on average half a height for
 ## The decision
 
 Tendermint stays as it is at the open height. Round 0's proposal and prevote run up to two heights ahead, signed by the node key. [The design](../../docs/design/consensus.md#three-heights-in-flight) has the rules,
-and [another entry](recovery-beside-first-prevotes.md) has what recovery needed.
+and [another entry](recovery-beside-first-prevotes.md) has what recovery needed. [Grants](grants.md) have since replaced the node key, and taken back most of the costs below.
 
 ## What it gains
 
@@ -68,4 +68,4 @@ The early build, the proposal that went ahead into round 1, and the 256 heights 
 - A second first proposal is no longer evidence, since an honest validator makes one on another parent or after a restart. It can only spoil round 0, as silence can. A second first prevote is still evidence.
 - A validator that the quorum does not need may see heights decided before it has verified them. It used to verify them late, and vote in vain.
 - After a failed round, up to two more heights take round 1. A proposer that spoils its own rounds keeps the heights that it has in flight.
-- `internal/consensus` has grown by about 300 lines, where it was meant to shrink.
+- `internal/consensus` has grown by about 300 lines, where it was meant to shrink. [It has stayed larger](consensus-size.md).

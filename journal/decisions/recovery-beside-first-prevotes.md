@@ -1,7 +1,7 @@
 # Recovery beside prevotes that run ahead
 
 **The problem.** Once the first round's prevotes run ahead, a polka no longer shows that its voters have the certificate below. A key can precommit at N+2 while all that answer its recovery are at N. The old recovery then forks, with one traitor.
-And a first prevote is never saved, so a restart could repeat one. [The design](../../docs/design/rejoining.md#votes-that-are-made-ahead) has the rules.
+And a first prevote is never saved, so a restart could repeat one. [The design](../../docs/design/rejoining.md#votes-that-are-made-ahead) has the rules. [Grants](grants.md) have since replaced the quiet heights, and mended the last point below.
 
 ## The forgotten precommit
 

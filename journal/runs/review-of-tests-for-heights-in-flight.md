@@ -68,7 +68,7 @@ Their author reports that at 50 ms one case trails in its commits, and that `Tes
 
 ## Promises that are weaker
 
-[The promises](../../docs/design/promises.md), [the page on security](../../docs/design/security.md) and the remedies in the known issues now say these things.
+[The promises](../../docs/design/promises.md), [the page on security](../../docs/design/security.md) and the remedies in the known issues said these things, until [grants](../decisions/grants.md) took back the first five.
 
 1. A key may sign two proposals in round 0, and nobody reports that.
 2. A remote signer no longer prevents a second prevote in round 0, after a snapshot of memory, a fail-back or a rollback, or on a second machine.

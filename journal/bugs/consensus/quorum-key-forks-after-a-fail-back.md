@@ -12,7 +12,7 @@ By reading, the last height of an era was a third way round the wait, since a ke
 
 That was not enough. The same tester then rolled the large peer back to an image and rebooted it. Its record looked whole, and the chain forked within 7 s.
 All three holes had one form: the key listed the ways in which a peer can forget, and missed one. It now counts toward the half only a peer that proves with its memo that it has forgotten nothing. Otherwise it must hear every peer, and one with a record.
-At first over half had to have their records then too. That halted five of some 5,000 simulated histories, although the one peer that remembered had answered.
+At first over half had to have their records then too. That halted five of some 3,700 simulated histories, although the one peer that remembered had answered.
 
 To wait for every peer always would be the strongest rule that any program can have, and would also cover liars with half of the peers' power. But the smallest validator could then halt the chain at each restart of the large one, and all peers together may lie anyway, since they hold under a third.
 
