@@ -48,6 +48,9 @@ As built it goes by the mean step, with no height counting for over twice the me
 | A voter fetches a proposal from any prevoter | 13 engines, whose leader and three others stop with their messages in flight: onsets with a failed round | 31 of 40, mean p99 1,026 | 5 of 40, 627 |
 | A missing transcript is asked of two peers at once | `TestAValidatorThatMissesOneTranscriptGoesOnVoting` | Two heights missed | One |
 
+With a remote signer that takes 10 ms, a height of that `trial` takes 66 ms. The calm p99 was 314, 312 and 334 against 318, 296 and 525 without, with the data in memory. The host took 21% during the last.
+On the shared disk it was 328, 1,570 and 860. The two slow runs each had a few seconds of slow precommits, which we put down to others' writes and did not confirm.
+
 These were not measured by themselves.
 
 - **A trip leaves out the time for which a polka has waited for its parent.** That had made it about half longer while blocks queued.
