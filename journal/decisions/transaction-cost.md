@@ -2,7 +2,7 @@
 
 ## The problem
 
-A validator that is fed by peers should take 0.55 of `ee4f8228`'s CPU with IFMA, and 0.7 with AVX2. **That is missed:** it takes 0.68 to 0.71 with IFMA. The goal for one gateway, 250,000 a second through one validator, is met on twelve cores with four clients. Both figures are with heights of 125 ms. With heights of 50 ms, such a validator takes 1.1 to 1.3 times `ee4f8228`'s CPU with AVX2.
+A validator that is fed by peers should take 0.55 of `ee4f8228`'s CPU with IFMA, and 0.7 with AVX2. **That is missed:** it takes 0.68 to 0.71 with IFMA. The goal for one gateway, 250,000 a second through one validator, is met on twelve cores with four clients. Both figures are with heights of 125 ms. With heights of 50 ms, such a validator took 1.1 to 1.3 times `ee4f8228`'s CPU with AVX2, and [later as much as it](../runs/busy-days-and-overload.md#against-ee4f8228).
 [The runs](../runs/overload-and-one-gateway.md) have the figures of whole networks. This entry says where the time goes, and what each change gained.
 
 ## The roofline
@@ -48,6 +48,20 @@ Since large groups lengthen a vote's wait, a node takes them only while over hal
 Three changes shorten the longest stage of one stream, save no CPU, and were not measured alone: the node screens one group while it checks the signatures of the last, the door has a lock of its own, and the Go client verifies receipts on one goroutine and ends their flights on another.
 
 Lapses used to leave one by one, each with a signature. In a client whose transactions were expiring, checking those took 3.9 of its reader's 6.4 s. They now wait up to 100 ms for company.
+
+## Rows, watches and the page cache
+
+Once rows were in a Merkle tree, they were the largest row that no plan had: 17% of a node in `ceiling.json`, whose busiest senders pay from rows, and 24% in `retail.json`. Nearly every step down the tree missed the cache.
+
+| Change | Before | After | Measured by |
+|---|---|---|---|
+| 32 ways down the tree are walked together, with prefetches | 2.1, 2.0 | 0.74, 0.78 | `BenchmarkTree`, a find among a million rows. Both include the benchmark's own hash. |
+| A change prefetches its ways, and hashes a level at a time, two sums at once | 7.2, 7.2 | 5.2, 4.9 | The same, for each changed row of 60,000. Among a million it went from 9.6 to 8.3. |
+| A height's watched accounts are in a map, where sorted hashes needed a second look at each transaction | 18.3, 16.8, 16.1 ms | 10.9, 11.6, 13.1 ms | `BenchmarkWatch` with every account watched. With a tenth it gained nothing. |
+| Old files of the batch log leave the page cache | 2.6 ns a byte | not measured | Writes on 100 fresh virtual machines, where they took 4.4% of a node. On one whose memory had been used before they took 0.45 with or without the change. |
+
+Pebble's flushes and compactions took 9% of a node on those machines, mostly for the same first touch, and 3% on a used one. In a model of history's keys, splitting its tables at the newest height lowered the bytes that it compacted from 0.50 to 0.32 of those written, and the CPU by under 2%, so that was not kept.
+Flat files for results, and an index of recent receipts in memory, are still not built. The second would mostly have served clients' copies, whose lookups took a quarter of a node in one overload, and those are no longer sent.
 
 ## The wait for a batch
 

@@ -48,6 +48,11 @@ The prototype took the variant from a global variable, so one process could test
 
 It then ran for 61 minutes without a break on one core, with both variants, and found no difference in 601,175 inputs.
 
+## In a network
+
+`trial run --edge-signatures` gives the validators IFMA, AVX2 and the library in turn. Seven in eight of the right signatures then have a part of small order in their R, and a few have nothing else, also in unreduced encodings. The forgeries have an unreduced s, an R off the curve or of small order, or a wrong bit.
+Four validators took 6,000 a second for 40 s, of which a tenth was invalid, while one of them injected invalid transactions for the second half. All 216,631 valid ones were settled, and the checker found no violation. That was one run.
+
 ## What is not done
 
 A second model has [derived the bounds again](../runs/vector-bounds.md), but no person has. arm64 keeps the library.

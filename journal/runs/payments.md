@@ -26,7 +26,7 @@ The last four are `retail.json`'s streams `plain` and `payroll` with 200,000 acc
 
 ## Why the banks wait
 
-Not settled. The validators used under three of their four cores, and each request took 1.16 to 1.19 attempts. A run at a sixth of the rate passed on a busy machine. With the validators confined to one thread there, their doors began to refuse as `over_share`.
+[It has since been mended](busy-days-and-overload.md#the-banks). The validators used under three of their four cores, and each request took 1.16 to 1.19 attempts. A run at a sixth of the rate passed on a busy machine. With the validators confined to one thread there, their doors began to refuse as `over_share`.
 
 By reading: past half of its speed, a door gives an application with most of the traffic a queue of only 150 ms. That queue is filled by bytes, and the speed is counted in half as many for a large transaction. And the other applications' traffic takes five seconds to fade, so an application that is left alone counts as a flood for that long.
 Doubling that queue more than halved the refusals in `third` and raised those in `all` by a quarter, in one pair of runs whose cores were saturated. It was not kept, since the floods' workloads could not be measured with it.
