@@ -143,6 +143,14 @@ Once everyone waits for it, all other validators seem late, and are penalised do
 A second copy went there too, since nobody else was left. The Go client now leaves out a validator that calls itself busy, for a submission's first four attempts, while over a third of the power is well.
 That third has an honest member, so liars that alone claim to be well cannot draw the traffic. The TypeScript client is unchanged.
 
+| `trailing.json` on a crowded Intel machine, yardstick 96 to 106 µs | p99 in ms, by phase | Admitted by the starved validator while it was needed |
+|---|---|---|
+| Before, with a starved generator too | 2,020, 2,640, 35,400, 26,200 | 162,000 |
+| After, with all other changes of those hours | 725, 2,290, 2,640, 422 | 1,540 |
+| | 476, 1,620, 1,520, 530 | 1,381 |
+
+**Both later runs still fail,** though they no longer collapse. On that machine one core is too little, so the ledger's copy leaps every few seconds and is a second or two behind when the quorum comes to need it.
+
 **A lag was counted in intervals.** A node jumped once it trailed by 8 s, reckoned as so many heights of the nominal interval. But heights are longest just when nodes fall behind. At 250,000 a second among 100 they took 580 ms, and a starved validator
 went on for a minute, in which it fetched 1.5 GB beside the 2.7 that it was sent, and applied 64 heights. At 50 ms the bound was 160 heights, which probably explains the 30 s before an earlier validator's jump.
 The bound now goes by the times in the certificates. Its gain was not measured.
