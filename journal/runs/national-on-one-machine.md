@@ -5,7 +5,7 @@
 | Flags | Wrong answers | Verdict |
 |---|---|---|
 | `--validators 4 --rate 20000 --accounts 3000000`, on 16 cores | None in 3.4 million | Failed: the calm p99 was 600 ms, and 610 with several legs. It was 4,520 for bundles through the stalled exchange, and 2,470 while the wiped validator rebuilt its genesis on the same cores. |
-| `--validators 7 --rate 2000 --accounts 100000`, three times at a load of 120 to 190 | None | Failed twice on latency, and was not run once, since the generator was late. |
+| `--validators 7 --rate 2000 --accounts 100000`, five times at a load of 100 to 190 | None | Failed three times, and was not run twice, since the generator was late. |
 
 What they showed:
 
@@ -13,5 +13,7 @@ What they showed:
 - **Every payment went to one of the 100,000 watched accounts,** so no payee's record was ever on disk. A watch now has an `unwatched_share`.
 - **The audit waited 85 s for the wiped validator's backfill,** which fetched 34,000 transactions a second. Later work on the backfill came after this run.
 - **A validator's disk took 530 bytes of history for each transaction,** and 2.4 GB of states and past states. At full size that would be about 24 GB, hence `--retention 4GiB` on disks of 32 GiB.
-- **One payment of 340,000 ended in an error,** just after a third had woken, in the first run with seven validators. The report did not say which error. By the client's code it must have used all its 20 tries, most of which were admitted.
-  Two more runs, and one with five pauses, did not show it again. A report now names such an error, and the checker judges it if it is a lapse. **The cause is not known.**
+- **The client can give a payment up just after a third has woken.** One of 340,000 ended in an error in the first run with seven validators, and the report did not say which. We guessed that it had been admitted and never ordered.
+  Reports now name such errors, and a later run had two: the client had used all its 20 tries, and the last was refused as `catching_up`. A node that answers a probe as admitting gets requests again at once, though it may still refuse so. That may be the cause. **It is not mended.**
+- **Four of seven launches on `29ecbefb` crawled for 15 to 40 s,** until the first charter was adopted, and in one the client gave up 48 payments meanwhile. Every third height lost six rounds, and builds took 0.6 to 1.8 s.
+  The block that adopts opens and hashes the rows of 100,000 founders, which is probably why. Earlier builds had not shown it. `--only warmup` repeats it in 25 s. **It is not mended.**
