@@ -94,3 +94,8 @@ The hosts were the worst so far. The median machine lost 13% of its time in calm
 One of them was among the last tenth in 92% of the heights of `paused`, when every vote needed it. So the limit under faults is the CPU that a validator needs at 30,000 a second, most of which does not grow with the rate.
 
 **A wrong guess.** Those machines had lost only 13 to 39% while all their cores spun, just before the run. We first took the difference for the cost of waking a sleeping core. The sums above show plain starvation, probably because our own machines share hosts.
+
+## The third question
+
+Was `paused` worse because of those hosts, or because heights of 50 ms cost a starved voter more than heights of 125? That decides the default, and only a pair of runs on the same machines can tell.
+The same cluster runs `onset.json` at 50 ms, and then its first four phases at 125. The build also has slow builders decline, cuts no third block behind a slow voter, and sends fewer packets.
