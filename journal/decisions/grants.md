@@ -70,4 +70,5 @@ These ways to notice a resume were considered, and not built:
 
 What was built is smaller. A snapshot is behind, so it must ask for certificates, and **each answer that brings some now shows the key's latest vote.** Before, only a greeting did, or a certificate that happened to hold its precommit.
 `TestAResumedSnapshotLearnsOfItsLaterVotesFromThoseWhoBringItUpToDate` failed without that: the snapshot voted on by its old record. It now gives the record up, and waits for a fence.
+The vote must be heard before the certificates: in the other order the test failed once in 30 runs, and in this one in none of 100.
 That is no guarantee. It can still sign at its old height, though over dead connections, and a liar can bring it certificates without that vote.
