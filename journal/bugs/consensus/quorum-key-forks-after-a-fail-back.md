@@ -19,3 +19,8 @@ To wait for every peer always would be the strongest rule that any program can h
 **Cost.** A power loss of all needs the operator of such a validator if any peer stays off. So does a restart before half of its peers' power has ever started.
 
 **Test.** `TestAKeyThatIsAQuorumByItselfTakesNoLossOfMemoryForAnAnswer` signed 56 to 63 positions twice in each of its first four cases. No test has the last height of an era.
+
+## Several keys
+
+**This is not mended.** Another tester moved two validators with 35 of 101 each to spares, ran 100 heights, and started both first machines while the other 31 were away. They vouched for each other by their memos, and certified a second root.
+Those machines see just what they would after a restart beside an absent 31, which must go on. A rule that waits for more would halt every such restart, so it is listed as a limit, and the operator's page says what to do. No test shows it.
