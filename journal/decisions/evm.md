@@ -61,7 +61,7 @@ And a method behind `appkit.Since` appeared in the schema of earlier rules, whic
 
 Recovering senders was 70% of the CPU of an instance and its gateway together. On one busy core, go-ethereum's library without cgo took 238 to 251 µs, and secp256k1-voi 134 to 154. We use the second for senders, and tests hold it to the first at the edges. The precompile stays go-ethereum's.
 
-[The current figures](../../docs/performance.md#evm-instances) miss three of our goals: 25,000 transfers a second in one instance, twice the rate of `geth --dev`, and a bystander's p99 within a fifth of its calm one.
+The first version missed three of our goals: 25,000 transfers a second in one instance, twice the rate of `geth --dev`, and a bystander's p99 within a fifth of its calm one.
 
 | One validator on eight quiet cores, one instance | Transfers a second, in three runs |
 |---|---|
@@ -83,5 +83,30 @@ The gateway's limit was another. The RPC server answers the requests of a batch 
 We did not build speculative execution of an envelope's transfers on several cores. With skewed holders most transfers write a slot that another of the same height writes too, so we expect most to run twice.
 An envelope could also carry its senders' keys, so that validators verify a batch in place of recovering each. That would save CPU, and not raise this rate.
 
-**Isolation.** Sixteen payers that burn gas in one instance raise another's p99 from 139 ms to 253 with singles, and to about 310 with bundles. We have not measured where that time goes. For bundles it is probably the proposer's pace of 150 ms, which they may fill.
-For singles it is probably the wait for a busy application before a height leaves it behind. Both would be mended in the executor, and not in the instance.
+### The limit was not the interpreter
+
+A profile of a running instance at 22,900 transfers a second refuted that guess. The executing goroutine was busy 56% of the time, at 24 µs a transfer, which would allow about 40,000. Recovery took 155 µs a transfer and used only four of the eight cores. So we again built no parallel execution.
+
+| Found | Change | Its gain by itself, on a shared Xeon |
+|---|---|---|
+| For each entry of a page of history, the node read and hashed that entry's whole late segment. | It parses the segment once. | The node fell from 1.8 cores to 0.4. The rate stayed at 22,400. |
+| The workers of `Expect` and of an execution were together more than the threads. | They share all threads but one. | From 21,100 to 23,000, in one pair of runs. |
+| A worker that met a recovery under way waited for it, which can keep two in step for a whole envelope. | It takes the next transaction. | Not measurable there, since the host was taking a third of the cores. |
+| The gateway scanned the padding for each transaction, and looked up hashes that no block could have. | It does neither. | These were 3% and 6% of its profile. The rate did not change beyond the noise. |
+
+With all four and 50 ms blocks, [the rate](../../docs/performance.md#evm-instances) on the EPYC is 24,500 to 29,600, where it had been 21,000 to 21,600 with 125 ms blocks. One run of three is below the goal.
+A validator is 3.4 times as fast as geth's best run, or more. With its gateway on the same cores it is 2.2 to 2.9 times as fast as geth with a block each second, and 1.9 in the one pair with blocks on demand.
+The gateway and the instance each recover every sender, which is half of their CPU. A quicker recovery is the next step.
+
+## Isolation
+
+[Singles and a quota of bundles](bystanders.md) mended most of what the last paragraph here describes. The rest has two causes, which we infer from the code and have not traced.
+
+- A height runs at least one costly bundle, on the proposer and then on the voters. That adds about 37 ms, which is over a fifth of any wait below 185 ms. With 125 ms blocks the quota is larger, and one disturbed run gave 216 ms against 140. To hide it, bundles would have to run before the cut, on the voters too.
+- While bundles wait for an application that is busy with singles, some heights wait for it, for up to 500 ms.
+
+We also built [a ration](evm-ration.patch), which an application keeps by its own clock within each call. It needs no memory of earlier heights, so it should hold as a flood begins too. On the shared Xeon a bystander's p99 was 390 ms with neither, 95 with the ration, and 96 with the quota, in one run each.
+We kept the quota, since it needs no change of the protocol and covers every application.
+
+Before those changes, sixteen payers that burn gas in one instance raised another's p99 from 139 ms to 253 with singles, and to about 310 with bundles. We had not measured where that time went. For bundles we guessed the proposer's pace of 150 ms, which they may fill.
+For singles we wrongly guessed the wait for a busy application before a height leaves it behind. Both would be mended in the executor, and not in the instance.
