@@ -60,6 +60,8 @@ Once rows were in a Merkle tree, they were the largest row that no plan had: 17%
 | A height's watched accounts are in a map, where sorted hashes needed a second look at each transaction | 18.3, 16.8, 16.1 ms | 10.9, 11.6, 13.1 ms | `BenchmarkWatch` with every account watched. With a tenth it gained nothing. |
 | Old files of the batch log leave the page cache | 2.6 ns a byte | not measured | Writes on 100 fresh virtual machines, where they took 4.4% of a node. On one whose memory had been used before they took 0.45 with or without the change. |
 
+With 100,000 payees watched and every payment theirs, a validator of three cores on the crowded machine took 69.7 and 71.3 µs at 20,000 a second, against 64.3 and 64.0 with no watcher. That is 8 and 11%, of which all is the node's, so the goal of under 10% is not safely met.
+
 Pebble's flushes and compactions took 9% of a node on those machines, mostly for the same first touch, and 3% on a used one. In a model of history's keys, splitting its tables at the newest height lowered the bytes that it compacted from 0.50 to 0.32 of those written, and the CPU by under 2%, so that was not kept.
 Flat files for results, and an index of recent receipts in memory, are still not built. The second would mostly have served clients' copies, whose lookups took a quarter of a node in one overload, and those are no longer sent.
 

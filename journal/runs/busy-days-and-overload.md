@@ -30,6 +30,7 @@ With the same build, `retail.json` cut to its phases `warmup`, `payroll` and `re
 | `rush-traitor.json`, mended | 725 | 625 | 466 |
 
 `surge.json` passed before that second mend, with 284 and 590 for its payments against 600 and 800.
+On a shared Intel machine that lost up to 18% of its time (yardstick 113), `surge.json` passed again at `e7c5cc46` with 326 and 745. There `rush-traitor.json` **missed** with 855 in `few` and 5,450 in `crowd`, and had no verdict since its generator was late. So none of the three has passed three times of three.
 
 ## Copies
 
