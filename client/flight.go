@@ -263,6 +263,16 @@ func (g *guard) fail(f *flight, err error) {
 	g.router.failed(f.endpoint, errors.Is(err, ErrUnverifiable), g.now)
 	g.charge(f)
 	g.setBack(f, err)
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Code == apiv1.ErrorCode_ERROR_CODE_CATCHING_UP {
+		g.router.catchesUp(f.endpoint, g.now)
+		// Catching up takes seconds, and refusing takes no time. So the later tries are spread out.
+		if f.tries >= maxHedgedTries && f.tries < f.Route.Retry.Tries {
+			f.serial++
+			f.sent = time.Time{}
+			g.remind(f, pauseAfter(f.tries-maxHedgedTries+1))
+			return
+		}
+	}
 	g.attempt(f)
 }
 

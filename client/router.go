@@ -86,6 +86,8 @@ type member struct {
 	// An endpoint that fails gets nothing until avoidUntil, and is down from then on too.
 	// Only a probe that leaves after notBefore ends either.
 	downSince, avoidUntil, notBefore time.Time
+	// One that is catching up may refuse submissions while its status says that it admits. So no probe ends this.
+	behindUntil time.Time
 
 	probing  bool
 	probedAt time.Time
@@ -111,9 +113,9 @@ func (m *member) latency() time.Duration {
 	return m.trip()
 }
 
-// silent reports whether the endpoint is down, or its probe is overdue.
+// silent reports whether the endpoint is down or catching up, or its probe is overdue.
 func (m *member) silent(now time.Time) bool {
-	return !m.downSince.IsZero() || m.probing && now.Sub(m.probedAt) > readPatience(m.trip(), 1)
+	return !m.downSince.IsZero() || now.Before(m.behindUntil) || m.probing && now.Sub(m.probedAt) > readPatience(m.trip(), 1)
 }
 
 // A candidate is an endpoint with its relative chance of being drawn.
@@ -188,6 +190,13 @@ func (r *router) failed(endpoint int, lied bool, now time.Time) {
 		m.notBefore = now
 	}
 	r.stale = true
+}
+
+// catchesUp notes that an endpoint has refused a submission for that reason.
+func (r *router) catchesUp(endpoint int, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.members[endpoint].behindUntil = now.Add(defaultAfter)
 }
 
 // first picks the endpoint for a request's first attempt, or none if all are avoided. With scouts, it is now and then a far one.

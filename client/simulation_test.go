@@ -53,6 +53,8 @@ const (
 	withholding         // sends its batches to more or fewer nodes in each act
 	slandering          // serves well, and lies only as a witness
 	crying              // refuses all, and says that the network is full
+	waking              // refuses all as catching up, though its status says that it admits
+	starved             // serves well, but answers no probe in time
 )
 
 type modelNode struct {
@@ -90,7 +92,7 @@ func (n *modelNode) lacks(id format.ID) bool {
 }
 
 func (n *modelNode) GetStatus(ctx context.Context, request *connect.Request[apiv1.GetStatusRequest]) (*connect.Response[apiv1.GetStatusResponse], error) {
-	if conduct(n.conduct.Load()) == paused {
+	if c := conduct(n.conduct.Load()); c == paused || c == starved {
 		<-ctx.Done()
 	}
 	if !wait.Sleep(ctx, n.trip+time.Millisecond) {
@@ -262,6 +264,9 @@ func (m *model) admit(n *modelNode) {
 	if c == paused || len(unanswered) == 0 || m.crowd && time.Now().UnixMilli()%800 < 600 {
 		return
 	}
+	if c == waking && (time.Now().UnixMilli()/modelStep.Milliseconds()+int64(s.link.index)*50)%100 != 0 {
+		return // Its door waits up to a second for its executor.
+	}
 	s.nextBatch()
 	reply := &apiv1.SubmitStreamResponse{Answered: answered + uint64(len(unanswered))}
 	for i, sent := range unanswered {
@@ -282,6 +287,8 @@ func (m *model) refusal(c conduct, id format.ID) *apiv1.Error {
 		return &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_OVERLOADED}
 	case c == backlogged:
 		return &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_BACKLOG}
+	case c == waking:
+		return &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_CATCHING_UP}
 	case c == crying:
 		return &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_OVERLOADED, Backlog: true}
 	case c == stalling:
