@@ -12,6 +12,7 @@ import (
 //
 // It is in one while none of its receipts is prompt, and either the network refuses others or the attempt's own stream
 // trails. The second needs no refusal, and also holds if the queue is the client's own, for want of CPU.
+// A survey can end it, for what an endpoint has suddenly lost: see [router.lose].
 
 // A flow knows whether a stream trails: it brings receipts, but late. It does for as long after a late receipt as that took, so slow
 // heights leave no gaps. A prompt one ends that, or a node could sit on a rare application's transactions while it served the rest.

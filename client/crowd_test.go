@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
 )
 
 // Each copy that an overloaded network admits is a transaction less that it settles.
@@ -39,6 +40,38 @@ func TestASlowNetworkThatRefusesNothingIsSentNoCopies(t *testing.T) {
 				t.Errorf("%d validators: %d copies beside %d transactions", validators, m.copies, sent)
 			}
 		})
+	}
+}
+
+// To a survey, what waits in a validator's queue seems withheld. Only the onset may be taken for that.
+func TestAValidatorsQueueIsNotTakenForWithholding(t *testing.T) {
+	copyIntoQueues(t, 4, t.Errorf)
+}
+
+func TestTheQueuesOfManyValidatorsAreSentNoCopies(t *testing.T) {
+	copyIntoQueues(t, 100, knownbug.Expect(t, "the client keeps turning to other validators' queues, and sends them copies").Errorf)
+}
+
+func copyIntoQueues(t *testing.T, validators int, errorf func(string, ...any)) {
+	for _, latency := range []time.Duration{modelLatency, 800 * time.Millisecond} {
+		var copies, sent int
+		synctest.Test(t, func(t *testing.T) {
+			m := newModel(t, validators)
+			m.latency = latency
+			m.run(2 * time.Second)
+			for m.queue < time.Second {
+				m.queue += 50 * time.Millisecond
+				m.run(modelInterval)
+			}
+			m.run(3 * time.Second)
+			onset := m.copies
+			sent = m.run(6 * time.Second).sent
+			copies = m.copies - onset
+			t.Logf("%v: %d copies at the onset, then %d beside %d transactions", latency, onset, copies, sent)
+		})
+		if copies > sent/100 {
+			errorf("at a latency of %v, %d copies beside %d transactions", latency, copies, sent)
+		}
 	}
 }
 

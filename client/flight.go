@@ -56,6 +56,8 @@ type try struct {
 	admitted  bool
 	sampled   bool // it has been nominated for a survey
 	charged   bool // its endpoint has been charged with a miss
+	// admittedAfter is its age when the admission came.
+	admittedAfter time.Duration
 	// suspect let the attempt before down, perhaps as any node would have. It is charged
 	// if this one does better.
 	suspect int
@@ -301,9 +303,9 @@ func (g *guard) review(f *flight) {
 		}
 	case onTime, dropped, stranded, slow:
 	}
-	if p.admitted && !p.dropped && !p.crowded && !f.sampled && p.age >= spread+p.trip {
+	if p.admitted && !p.dropped && !f.sampled && g.isSample(f, p) {
 		f.sampled = true
-		g.router.nominate(f.endpoint, f.id)
+		g.router.nominate(f.endpoint, f.id, p.crowded)
 	}
 	if why != onTime && g.hedge(f, why) {
 		return
@@ -311,16 +313,25 @@ func (g *guard) review(f *flight) {
 	g.remind(f, p.nextReview())
 }
 
+// isSample reports whether all should have an admitted attempt by now. In a crowd the admission itself may
+// have been late. And a network that has lately refused others is overloaded beyond doubt.
+func (g *guard) isSample(f *flight, p prospect) bool {
+	if p.crowded && (p.age-f.admittedAfter < spread-slack || g.crowds.has(f.footprint, g.now.Add(-recordMemory))) {
+		return false
+	}
+	return p.age >= spread+p.trip
+}
+
 func (g *guard) prospect(f *flight) prospect {
 	m := g.router.view(f.endpoint)
 	p := prospect{
 		age: g.now.Sub(f.sent), trip: m.trip(), tries: f.tries, lost: m.lostAt.After(f.sent), failing: m.record.failingAt.After(f.sent),
-		admitted: f.admitted, dropped: !slices.Contains(f.watching, f.session),
+		admitted: f.admitted, sampled: f.sampled, dropped: !slices.Contains(f.watching, f.session),
 		heights: g.Height() - f.sentAt, blockInterval: g.interval(),
 	}
 	p.flowing = p.age >= defaultAfter && g.hedger.isFlowing(g.now)
 	trails := f.session != nil && f.session.flow.trails(g.now)
-	p.crowded = (trails || g.crowds.has(f.footprint, g.now)) && g.hedger.isSlow(f.footprint, p.blockInterval, g.now)
+	p.crowded = (trails && !m.withheldAt.After(f.sent) || g.crowds.has(f.footprint, g.now)) && g.hedger.isSlow(f.footprint, p.blockInterval, g.now)
 	p.failing = p.failing && (!p.crowded || !trails)
 	// Other refusals are about one node, and the next may have room at once.
 	if refusal, ok := errors.AsType[*Error](f.lastErr); ok && f.session == nil && refusal.Backlog {

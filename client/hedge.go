@@ -21,6 +21,7 @@ type prospect struct {
 	admitted, dropped bool
 	backlog           bool          // it said that the network has no room for the application
 	retryAfter        time.Duration // and for how long
+	sampled           bool          // it has been nominated for a survey
 	lost              bool          // a survey has since found that its lane does not deliver
 	failing           bool          // the endpoint has since fallen silent, or been late with many others
 	overtakenFor      time.Duration // zero if it is not overtaken
@@ -81,7 +82,10 @@ func (p prospect) judge() verdict {
 
 // nextReview returns when to look at the attempt again. A crowd has so many that the looks would keep the client from its receipts.
 func (p prospect) nextReview() time.Duration {
-	if p.crowded && !p.dropped {
+	switch {
+	case p.crowded && !p.dropped && p.sampled && p.age < guessAfter:
+		return spread // when the survey may have answered
+	case p.crowded && !p.dropped:
 		return min(max(p.age, spread), guessAfter)
 	}
 	return reviewAfter(p.age)

@@ -74,6 +74,8 @@ type router struct {
 	partial              *survey // the last, unless it has asked everyone
 	chosenAt, surveyedAt time.Time
 	routed, surveyed     int // first attempts that went by the ranking: in all, and before the last survey
+	// Surveys have found samples lacking from the one time to the other: see [router.lose].
+	lackingSince, lackedAt time.Time
 }
 
 type member struct {
@@ -101,6 +103,8 @@ type member struct {
 
 	sample sample    // for the next survey
 	lostAt time.Time // when a survey last found that its lane does not deliver
+	// withheldAt is when it last did so although the client was in a crowd.
+	withheldAt time.Time
 }
 
 func (m *member) trip() time.Duration { return min(m.trips[0], m.trips[1]) }

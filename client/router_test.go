@@ -268,7 +268,7 @@ func TestATransactionIsLostOnlyIfMostOfThePowerLacksIt(t *testing.T) {
 		for _, status := range b.statuses[100-lacking:] {
 			status.Missing = []uint32{0, 0, 7}
 		}
-		b.nominate(4, format.ID{1})
+		b.nominate(4, format.ID{1}, false)
 		if b.run(spread, 1000, nil); b.members[4].lostAt.IsZero() == want {
 			t.Errorf("if %d lack it, want lost to be %v", lacking, want)
 		}
@@ -352,7 +352,7 @@ func TestAnEndpointThatLosesATransactionLosesItsTrafficAtOnce(t *testing.T) {
 	for _, status := range b.statuses {
 		status.Missing = []uint32{0}
 	}
-	b.nominate(4, format.ID{1})
+	b.nominate(4, format.ID{1}, false)
 	b.run(spread, 1000, nil)
 	if share := b.run(time.Second, 1000, nil)[4]; share > 0.02 {
 		t.Errorf("it took %v", share)

@@ -5,7 +5,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/slowtest"
 )
 
@@ -79,7 +78,6 @@ func TestTheFirstFitOfAWithholderCostsLittle(t *testing.T) {
 }
 
 func TestAWithholderIsNoCrowdThoughItSlowsTheNetwork(t *testing.T) {
-	bug := knownbug.Expect(t, "in a slow network the client is late to leave a withholder")
 	synctest.Test(t, func(t *testing.T) {
 		m := newModel(t, 7)
 		m.latency = 800 * time.Millisecond
@@ -87,8 +85,6 @@ func TestAWithholderIsNoCrowdThoughItSlowsTheNetwork(t *testing.T) {
 		m.set(withholding, func(endpoint int) bool { return endpoint < 2 })
 		during := m.run(2 * time.Second)
 		m.run(6 * time.Second)
-		if m.expect("withheld", during, 4*time.Second, 2); during.latencies[during.sent*99/100] > 2*time.Second {
-			bug.Errorf("the p99 is %v", during.latencies[during.sent*99/100])
-		}
+		m.expect("withheld", during, 2*time.Second, 2)
 	})
 }

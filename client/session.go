@@ -301,7 +301,9 @@ func (c *Client) handle(s *session, reply *apiv1.SubmitStreamResponse) error {
 	for _, sent := range admitted {
 		if f := sent.flight; f != nil {
 			g := c.begin(f.id)
-			f.admitted = f.admitted || f.serial == sent.serial
+			if f.serial == sent.serial {
+				f.admitted, f.admittedAfter = true, g.now.Sub(f.sent)
+			}
 			g.end()
 		}
 	}

@@ -132,6 +132,8 @@ type model struct {
 	crowd bool
 	// takesAll makes that crowd refuse nothing.
 	takesAll bool
+	// queue is how long what a node has admitted waits there, before any other node has it.
+	queue time.Duration
 	// doubt is how much later the honest nodes' lanes are cut, as liars can bring about.
 	doubt time.Duration
 	rand  *rand.Rand
@@ -305,7 +307,7 @@ func (m *model) refusal(c conduct, id format.ID) *apiv1.Error {
 func (m *model) take(n *modelNode, c conduct, id format.ID) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	seen, arrived := m.sightings[id], time.Now().Add(n.trip)
+	seen, arrived := m.sightings[id], time.Now().Add(n.trip+m.queue)
 	if c == honest {
 		arrived = arrived.Add(m.doubt)
 	}
@@ -328,7 +330,7 @@ func (m *model) take(n *modelNode, c conduct, id format.ID) {
 	default:
 		n.held = append(n.held, modelTx{id, arrived})
 		if seen.spread.IsZero() {
-			seen.spread = time.Now().Add(n.trip/2 + modelSpread)
+			seen.spread = time.Now().Add(n.trip/2 + modelSpread + m.queue)
 		}
 	}
 	m.sightings[id] = seen

@@ -42,13 +42,14 @@ type survey struct {
 type sample struct {
 	endpoint int
 	id       format.ID
+	crowded  bool // the client was in a crowd
 }
 
 // nominate makes a transaction its endpoint's sample for the next survey.
-func (r *router) nominate(endpoint int, id format.ID) {
+func (r *router) nominate(endpoint int, id format.ID, crowded bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.members[endpoint].sample = sample{endpoint, id}
+	r.members[endpoint].sample = sample{endpoint, id, crowded}
 }
 
 // startProbes returns the endpoints that are due a probe, and what to ask them. Each
@@ -139,12 +140,28 @@ func (r *router) probed(endpoint int, s *survey, status *apiv1.GetStatusResponse
 			r.troubledAt = now
 		}
 		if s.lacking[place].power > r.total()/2 {
-			loser := &r.members[s.samples[place].endpoint]
-			loser.lostAt = now
-			loser.penalty[singles] = maxPenalty
-			loser.penalty[bundles] = maxPenalty
+			r.lose(s.samples[place], now)
 		}
 	}
+}
+
+// lose notes that most of the power lacks a sample. In a crowd, that may only wait in its endpoint's queue. But queues
+// show in every survey for as long as an overload lasts. So there it counts only in the first second after a long time without.
+func (r *router) lose(s sample, now time.Time) {
+	if now.Sub(r.lackedAt) > recordMemory {
+		r.lackingSince = now
+	}
+	r.lackedAt = now
+	m := &r.members[s.endpoint]
+	if s.crowded {
+		if now.Sub(r.lackingSince) >= guessAfter {
+			return
+		}
+		m.withheldAt = now
+	}
+	m.lostAt = now
+	m.penalty[singles] = maxPenalty
+	m.penalty[bundles] = maxPenalty
 }
 
 // Probes returns how many probes the client has sent. A probe asks a node for its

@@ -51,5 +51,22 @@ A stall of 1 s now costs 3% more attempts over 15 s, where it cost none. It stil
 A client sends no copies while all receipts are late and the attempt's own stream brings late ones, since that is what overload looks like. "Late" was 400 ms and two intervals, so an interval of 50 ms made it 500.
 A network beside withholders is slower than that, and `TestAWithholderLosesItsClientsWithinTheFirstPercent` went from a p99 of 590 ms to 2,770 and 3,650. The bound is 650 ms again.
 
-**Beyond it the weakness remains.** In the same model at a latency of 800 ms, what a withholder is given in its first 2 s takes 3.1 s, since a patient client surveys nothing. Surveying all the same made that 1.5 s, but then finds an overloaded validator's queue lost, and sends copies into the overload.
+**Beyond it the weakness remained.** In the same model at a latency of 800 ms, what a withholder was given in its first 2 s took 3.1 s, since a patient client surveyed nothing. Surveying all the same made that 1.5 s, but then finds an overloaded validator's queue lost, and sends copies into the overload.
 Ending the patience once a stream has stopped while others go on gained nothing, and also sent copies.
+
+**A patient client now surveys, and believes only a sudden loss.** A queue shows in every survey for as long as an overload lasts. So in a crowd a loss counts only in the first second after 20 s without any, and never within 20 s of a crowd that refuses.
+These figures are from the model. Its queue grows to 1 s over 3 s in every lane, and nothing is refused. Copies are counted in the first 6 s, and then in 6 s more, beside 6,000 transactions. No real overload was measured.
+
+| | Before | Now |
+|---|---|---|
+| A withholder at a latency of 800 ms: p99 | 3,120 ms | 1,530 ms |
+| Queues at 220 ms, 4 validators: copies | 1,526, then 50 | 1,526, then 44 |
+| The same, 100 validators | 1,705, then 638 | 1,446, then 394 |
+| Queues at 800 ms, 4 validators | 0, then 0 | **1,714**, then 0 |
+| The same, 100 validators | 43, then 59 | **1,964, then 218** |
+
+- **The cost** is that queues which begin in a network that is slow already draw one burst of copies, as they do in a quick one. Until its receipts are due, a new queue looks just like withholding.
+- **A withholder that begins within 20 s of another loss** is still taken for a crowd, and is left as late as before.
+- **Believing every loss** kept the copies at 30% for good. Judging suddenness for each endpoint let each draw a burst of its own.
+- **A sample that had only just been admitted** seemed lost, and drew 17% of copies where streams are read late. It must now have been admitted for 150 ms.
+- **Among 100 the copies do not end,** with this change or without. We took them for the tail of the onset, but 5 s later there were as many. Probably the traffic keeps moving to nodes whose streams have brought no late receipt yet.
