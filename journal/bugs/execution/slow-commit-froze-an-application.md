@@ -21,3 +21,8 @@ Now the skipping waits until the copy can answer for none of those heights anywa
 **Still open.** An archive must keep every height, so its copy still falls behind, and does not count towards the quorum that bundles need. So does a copy whose commits take over 8 s, since a replay commits every 64 heights at the latest.
 Two cases of `TestEveryApplicationWithSlowCommitsTakesBundles` are expected to fail.
 So is `TestReadsReachSixtyHeightsBackWhileCommitsStaySlow`, since the skipped heights are among those that reads are promised to reach.
+
+**Also open: no bundles run just before the skipping.** A head stops 2 s ahead of its commit, and the skipping begins only 64 heights behind. The test of bundles waits that out with its first bundle, except with commits of 200 ms in heights of 50. There the first one still runs, and the last 6 or 7 of 41 are late, so that case is expected to fail. Two mends were tried:
+
+- To skip from 2 s behind passes the case, but loses promised reads, as the first fix did.
+- To let the head go 64 heights further while commits are overdue ran the bundles in time in three of the four cases, and 17 of 41 with commits of 1 s in heights of 50 ms. But each height must still be committed in turn, so no leg was readable in time in any case, and all four failed. It would also have to keep the first skip from passing a landmark.
