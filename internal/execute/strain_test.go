@@ -105,7 +105,7 @@ func TestHeightsLengthenOnlyWhileManyAreStrainedAndHaveFallenBehind(t *testing.T
 			for _, p := range n.processes {
 				p.callTime.Store(0)
 			}
-			lingered(100)
+			lingered(50)
 			if count := lingered(10); count > 0 {
 				t.Errorf("once it is as quick as the others, %d of 10 heights are put off", count)
 			}
