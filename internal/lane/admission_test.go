@@ -2,6 +2,7 @@ package lane
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -39,6 +40,38 @@ func TestTheWaitingPartsOfASubmissionAreCheckedSideBySide(t *testing.T) {
 		time.Sleep(time.Minute)
 		if got, want := time.Duration(took.Load()), laneGroupTxs*signatureTime; got != want {
 			t.Errorf("the check took %v, want %v", got, want)
+		}
+	})
+}
+
+// A steadyVerifier takes a millisecond for any group.
+type steadyVerifier struct{ Verifier }
+
+func (v steadyVerifier) Each(claims []format.Claim, hinted bool) ([]bool, []signature.Hint) {
+	time.Sleep(time.Millisecond)
+	return v.Verifier.Each(claims, hinted)
+}
+
+func TestOneSubmissionIsCheckedOnSeveralCores(t *testing.T) {
+	onStage(t, 1, func(t *testing.T, s *stage) {
+		const cores = 3
+		s.admitters = make(chan *checker, cores)
+		for range cores {
+			c := s.newChecker()
+			c.verifier = steadyVerifier{c.verifier}
+			s.admitters <- c
+		}
+		txs := newTxsFor(s.genesisHash, cores*groupTxs)
+		bad := len(txs) - 2
+		txs[bad] = forged(txs[bad])
+		began := time.Now()
+		for i, verdict := range s.Submit(t.Context(), txs) {
+			if (i == bad) != errors.Is(verdict, ErrBadSignature) || i != bad && verdict != nil {
+				t.Errorf("transaction %d is told %v", i, verdict)
+			}
+		}
+		if took := time.Since(began); took != time.Millisecond {
+			t.Errorf("it took %v", took)
 		}
 	})
 }
