@@ -5,6 +5,7 @@ import { expiryOf } from "../src/format/transaction.js";
 import { Address, Client, Forged, Key, leg, Malformed, parseGenesis, Proposal, UpgradeNeeded } from "../src/index.js";
 import { Node } from "../src/net/node.js";
 import { type Request, Router } from "../src/net/router.js";
+import { verifyRead } from "../src/verify/state.js";
 import { Verifier, verifyReceipt } from "../src/verify/verifier.js";
 
 const [file, [name, ...args], whom] = JSON.parse(process.argv[2]) as [string, [string, ...never[]], string[] | number];
@@ -44,6 +45,7 @@ function certify(links: string[], height: number, certificate: string) {
 const questions = (client: () => Client): Record<string, (...args: never[]) => unknown> => ({
   insist,
   certificate: certify,
+  absence: (root: string, key: string, proof: string) => (verifyRead(bytes(root), bytes(key), empty, bytes(proof)), true),
   asMember: (token: string, question: string, ...rest: never[]) =>
     questions(() => new Client({ genesis, endpoints: [{ url: genesis.validators[0].api, token }] }))[question](...rest),
   nextRun: (link: string, height: number, certificate: string, later: number, fork: string) => (certify([link], height, certificate), certify([], later, fork)),

@@ -5,10 +5,14 @@ import (
 	"crypto/sha256"
 	"slices"
 	"testing"
+	"time"
 
 	ics23 "github.com/cosmos/ics23/go"
 
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/typescripttest"
+	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 )
 
 // The state has one record, which is therefore the only neighbour of every other key.
@@ -52,4 +56,8 @@ func TestBlindedProofs(t *testing.T) {
 	if Verify(root, absent, nil, plain) != nil || Verify(root, sum(absent), nil, blinded) == nil || Verify(root, key, nil, recut) == nil {
 		t.Error("a client must take a plain proof, and no other")
 	}
+	g := &genesis.Genesis{Network: "test", Time: time.UnixMilli(1), Window: 8, BlockInterval: genesis.Duration{Duration: genesis.MinBlockInterval}, Validators: certificatetest.Validators(1), Applications: []genesis.Application{{Name: "any"}}}
+	typescripttest.Believes(t, true, g, typescripttest.Question{"absence", root[:], absent, plain})
+	typescripttest.Believes(t, false, g, typescripttest.Question{"absence", root[:], key, blinded})
+	typescripttest.Believes(t, false, g, typescripttest.Question{"absence", root[:], key, recut})
 }
