@@ -33,6 +33,7 @@
 - [overload-and-one-gateway](overload-and-one-gateway.md): Overload, the highest rate and one gateway, on a quiet machine
 - [payments](payments.md): Payments at the full rate
 - [returns-on-hundred-machines](returns-on-hundred-machines.md): Where a returning validator's time went, on 100 machines
+- [review-of-tests-for-grants-and-short-heights](review-of-tests-for-grants-and-short-heights.md): A review of the tests that changed with grants and heights of 50 ms
 - [review-of-tests-for-heights-in-flight](review-of-tests-for-heights-in-flight.md): A review of the tests that changed with the heights in flight
 - [rush-again](rush-again.md): The door's workloads, after its late changes
 - [scripts-of-the-applications](scripts-of-the-applications.md): The scripts of the applications' finds, before and after
