@@ -256,6 +256,36 @@ func TestHeightsLengthenWhileTheChainLingers(t *testing.T) {
 	})
 }
 
+func TestAProposerThatLingersCutsAsSoonAsWorkComes(t *testing.T) {
+	const comes, soon = 72 * time.Millisecond, 6 * time.Millisecond
+	inFlight(t, 4, func(*arena) {}, func(t *testing.T, a *arena) {
+		linger := func(on bool) {
+			for _, s := range a.seats {
+				s.chain.lingering.Store(on)
+			}
+		}
+		cuts := func() (count int64) {
+			for _, s := range a.seats {
+				count += s.chain.proposals.Load()
+			}
+			return count
+		}
+		linger(true)
+		a.failedRounds(0, 8)
+		before := cuts()
+		for cuts() == before {
+			time.Sleep(time.Millisecond)
+		}
+		if time.Sleep(comes); cuts() != before+1 {
+			t.Fatal("the script has failed: it did not linger")
+		}
+		linger(false)
+		if time.Sleep(soon); cuts() == before+1 {
+			t.Errorf("it has not cut %v after work came", soon)
+		}
+	})
+}
+
 // The passes come late in the wait for the proposal, and the successor has a backlog to build.
 func TestASuccessorHasItsOwnTimeToPropose(t *testing.T) {
 	inRegionsAt(t, shortInterval, 0, slices.Repeat([]int64{1}, 7), func(t *testing.T, r *rig) {
