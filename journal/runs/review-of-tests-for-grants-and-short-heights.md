@@ -40,6 +40,7 @@ Another model traced the first. A copy's head stops 2 s ahead of its commit, and
 | `TestOneSubmissionIsCheckedOnSeveralCores` | It was deleted, and its successor finds every signature wrong. So nothing checked that each part of a split submission gets its own verdicts. | It is back, and passed 100 runs. With the verdicts misplaced, it alone of the package's short tests fails. |
 | `TestBlindedProofsOfAbsence` | Its successor asked TypeScript nothing, so nothing showed that this refuses a leaf that is cut elsewhere. | It asks again, and passed 10 runs. |
 | `TestHeightsLengthenOnlyWhileManyAreStrainedAndHaveFallenBehind` | Relief could last 100 heights after its cause, and had 50. | It has 50 again, and passed 20 runs. |
+| `TestAProposerWaitsForWorkOnlyWhileItHasNone` | Its successors had no batch that comes midway, and so passed with a proposer that sleeps on. | `TestAProposerThatLingersCutsAsSoonAsWorkComes` has that case. It passed 100 runs, and fails with such a proposer. |
 
 ## Weaker, and left
 
@@ -48,7 +49,6 @@ Another model traced the first. A copy's head stops 2 s ahead of its commit, and
 | `trial`'s audit waits for a backfill while that moves. | A backfill that gains one height in 20 s. Before, a lookup that was refused for 20 s spoilt the run. A stuck backfill and a lost receipt are still found. | A bound on the whole wait. |
 | `trial` lets a validator that has rejoined lack the heights of 250 ms, up to five. | A lag of three to five heights at 50 ms. In time, the bound is what two heights were at 125 ms. | Set `rejoinTime` to two intervals. Whether the workloads then pass is not known. |
 | The simulation's operator also acts if every peer of a quorum key has lost its record. | A halt in that case. The oracle was changed after seeds had failed. It follows a new rule against a fork, and is no wider than the listed limit. | Nothing, while that rule stays. |
-| `TestAProposerLingersOnlyWhileItHasNoWork` has no batch that comes midway. | A proposer that sleeps on although work has come. The engine's test of lingering measures only steady paces. | End the lingering in mid-wait there, and time the cut. |
 | Relief needs over a fifth of the power, and needed one validator. | A lone straggler that gets none. The test now demands that. | It is [a decision](../decisions/pace.md). |
 | The planted bug "a polka that counts on an orphan" has a scene, with a polka that is forged from honest keys. | Drawn storms no longer find it. The scene still does. | A storm that makes such a polka. |
 | The planted bug of the forgotten charter is hunted among other seeds. | The ordinary seeds with turnover need not find it. By its author, 3 of 13 of the new ones do, which the gate checks. | Nothing is needed. |
