@@ -2,6 +2,7 @@ package manual
 
 import (
 	"cmp"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -78,13 +79,17 @@ func inJournal(path string) bool { return strings.HasPrefix(path, "../../journal
 
 func hasAnchor(page, anchor string) bool {
 	return slices.ContainsFunc(heading.FindAllStringSubmatch(page, -1), func(match []string) bool {
-		return strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-") == anchor
+		return anchorOf(match[1]) == anchor
 	})
 }
 
-func splitReadme(t *testing.T) (manual, knownIssues string) {
-	manual, knownIssues, _ = strings.Cut(ReadFile(t, "../../README.md"), "\n## Known issues\n")
-	return manual, knownIssues
+func anchorOf(title string) string {
+	return strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(title), ""), " ", "-")
+}
+
+func splitReadme(t *testing.T) (manual, listed string) {
+	manual, listed, _ = strings.Cut(ReadFile(t, "../../README.md"), "\n## Known issues\n")
+	return manual, listed
 }
 
 func TestTheReadmeStaysShort(t *testing.T) {
@@ -93,10 +98,56 @@ func TestTheReadmeStaysShort(t *testing.T) {
 	}
 }
 
-func TestTheReadmeGivesEachOpenBugALine(t *testing.T) {
+// knownIssues returns the entries of docs/known-issues.md, by the anchor of their section.
+func knownIssues(t *testing.T) map[string][]string {
+	entries := map[string][]string{}
+	for _, section := range strings.Split(ReadFile(t, "../../docs/known-issues.md"), "\n## ")[1:] {
+		title, _, _ := strings.Cut(section, "\n")
+		entries[anchorOf(title)] = strings.Split(section, "\n- ")[1:]
+	}
+	return entries
+}
+
+func TestTheReadmeCountsTheOpenBugsOfEachKind(t *testing.T) {
 	_, listed := splitReadme(t)
-	open, _, _ := strings.Cut(ReadFile(t, "../../docs/known-issues.md"), "\n## Limits\n")
-	if lines, bugs := strings.Count(listed, "\n- "), strings.Count(open, "\n- "); lines != bugs {
-		t.Errorf("README.md lists %d open bugs, and docs/known-issues.md %d", lines, bugs)
+	entries := knownIssues(t)
+	delete(entries, "limits")
+	for anchor, bugs := range entries {
+		if want := fmt.Sprintf("#%s) (%d)", anchor, len(bugs)); !strings.Contains(listed, want) {
+			t.Errorf("README.md lacks a link that ends in %q", want)
+		}
+	}
+}
+
+var (
+	// harm has the words in which an entry says that money or safety is at stake. Add those of a new kind of harm.
+	harm = regexp.MustCompile(`(?i)signs? twice|\bforks?\b|\bforge|\bvoid|data is lost|loses? money|pays? twice|wrong answer|` +
+		`show any chain|applied later|time ahead for good|others' payments|follower is fed`)
+	// A line of the README names each entry that it stands for by quoting some of its words in a comment.
+	quotation = regexp.MustCompile(`<!-- (.*?) -->`)
+)
+
+func TestTheReadmeListsExactlyTheIssuesOfMoneyOrSafety(t *testing.T) {
+	var unlisted []string
+	for _, entries := range knownIssues(t) {
+		unlisted = append(unlisted, slices.DeleteFunc(entries, func(entry string) bool { return !harm.MatchString(entry) })...)
+	}
+	_, listed := splitReadme(t)
+	for _, item := range strings.Split(listed, "\n- ")[1:] {
+		line, _, _ := strings.Cut(item, "\n")
+		quotes := quotation.FindAllStringSubmatch(line, -1)
+		if quotes == nil {
+			t.Errorf("this line of README.md quotes no known issue in a comment: %s", line)
+		}
+		for _, quote := range quotes {
+			before := len(unlisted)
+			unlisted = slices.DeleteFunc(unlisted, func(entry string) bool { return strings.Contains(entry, quote[1]) })
+			if found := before - len(unlisted); found != 1 {
+				t.Errorf("README.md quotes %q, which is in %d further known issues of money or safety, want 1", quote[1], found)
+			}
+		}
+	}
+	for _, entry := range unlisted {
+		t.Errorf("README.md has no line for this issue of money or safety: %s", entry)
 	}
 }
