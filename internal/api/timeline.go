@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// maxLogWords bounds each of the two logs, at 16 MiB. That is two million admissions, or the sub-blocks of an hour under load.
+	// maxLogWords bounds each of the two logs, at 16 MiB. That is two million admissions, or the sub-blocks of 17 minutes under load at 50 ms.
 	maxLogWords = 2 << 20
 	// entryWords is about the size of an entry by itself.
 	entryWords = 8
