@@ -9,18 +9,16 @@ import (
 )
 
 // Each height costs a validator the same calls, votes and syncs however little it holds, and a certificate's storage.
-// So short heights are not worth having while there is no work, or while many validators are short of CPU. Those ask for relief.
-// A few stragglers get none, since a large network always has some. See journal/decisions/pace.md.
-const (
-	// Over one part in reliefPart of the power must ask. Liars can so add the difference between the two intervals to each wait, and no more.
-	reliefPart = 5
-	// reliefMemory is for how long after it has last trailed a validator asks, if it stays strained.
-	reliefMemory = time.Minute
-)
+// So short heights are not worth having while there is no work, or while a validator is short of CPU. That one asks for relief, and one is enough:
+// once a third fails, every vote waits until it has caught up. A liar can so add the difference between the two intervals to each wait, and no more.
+// See journal/decisions/pace.md.
+
+// reliefMemory is for how long after it has last trailed a validator asks, if it stays strained.
+const reliefMemory = time.Minute
 
 // Lingers reports whether a height had better be put off.
 func (x *Executor) Lingers(round contract.Round) bool {
-	if roster := x.history.Book().Now(); reliefPart*x.standings.powerSaying(flagNeedsRelief, roster, time.Now()) > roster.Total() {
+	if x.standings.powerSaying(flagNeedsRelief, x.history.Book().Now(), time.Now()) > 0 {
 		return true
 	}
 	h, err := x.awaitOpen(ended, round.Height, isOf(round))

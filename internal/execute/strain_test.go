@@ -83,8 +83,8 @@ func TestAStrainEndsOnlyOnceTheNodeIsAsQuickAsTheOthers(t *testing.T) {
 	})
 }
 
-func TestHeightsLengthenOnlyWhileManyAreStrainedAndHaveFallenBehind(t *testing.T) {
-	for validators, many := range map[int]bool{4: true, 5: false} {
+func TestHeightsLengthenOnlyWhileOneIsStrainedAndHasFallenBehind(t *testing.T) {
+	for _, validators := range []int{4, 10} {
 		synctest.Test(t, func(t *testing.T) {
 			c, n := withAStrainedNodeAmong(t, validators)
 			// lingered counts those of some heights that would have been put off, although each has work.
@@ -99,7 +99,7 @@ func TestHeightsLengthenOnlyWhileManyAreStrainedAndHaveFallenBehind(t *testing.T
 				return count
 			}
 			lingered(30)
-			if count := lingered(10); many && count < 10 || !many && count > 0 {
+			if count := lingered(10); count < 10 {
 				t.Errorf("while one of %d is behind, %d of 10 heights are put off", validators, count)
 			}
 			for _, p := range n.processes {

@@ -93,6 +93,14 @@ So we tried three more rules on whole nodes: `TestBadDay -day 13 -among 30 -stea
 The second won on the p99 in only 11 of the 15 seeds, so its gain is not certain. It would lengthen a calm height by about 5 ms, and so applies only while a trip takes over two intervals. The table was measured without that condition.
 A first condition, that the open height's polka be late, let three blocks go out together after each wait.
 
+## One straggler is enough after all
+
+Asking for a fifth of the power was wrong. On the same 100 machines, [a pause's p99 was 2,680 ms at an interval of 50 and 1,340 at 125](../runs/heights-in-flight-on-100-machines.md#the-third-answer), and most of the difference lay in the fault's first four seconds.
+Seven validators had asked for relief in calm and got none. We infer that they were behind when the quorum came to need them.
+
+So any validator's request counts again, as it did before this rule. A network with a straggler runs at 125 ms, and one without at 50. That gives up about 90 ms of the calm p99 on such hosts, to halve it under faults.
+The other choice was a default of 125 ms, which would take the gain from healthy networks too. The new rule has not run on 100 machines: we expect the figures of 125 ms there.
+
 ## What is left
 
 - The gap at a change of proposer is a build, a trip and a verification, or about 85 ms. It comes at every eighth height, and so sets the calm p99.

@@ -88,3 +88,8 @@ Three changes lie between them, which were not measured apart:
 - A full queue in the client marked the node as broken, which then stood idle until a probe had answered. With a single validator on a crowded machine, that had halved what was settled.
 
 **It holds 250 only until something puts it behind.** It then hedged 153,000 attempts to the other validator, and stayed near 180 although the hedges ended. The cause was not found.
+
+## Two later runs
+
+`retail.json` passed whole once, on a quiet machine at 95a8702c. Its phases had p99s of 374, 312 and 460 ms, and the wiped validator rejoined in 21.5 s.
+`rush.json` failed on a shared machine at e7c5cc46: `few` had a p99 of 865 ms and `crowd` 3,140, against 800.

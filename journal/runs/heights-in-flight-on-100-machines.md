@@ -99,3 +99,42 @@ One of them was among the last tenth in 92% of the heights of `paused`, when eve
 
 Was `paused` worse because of those hosts, or because heights of 50 ms cost a starved voter more than heights of 125? That decides the default, and only a pair of runs on the same machines can tell.
 The same cluster runs `onset.json` at 50 ms, and then its first four phases at 125. The build also has slow builders decline, cuts no third block behind a slow voter, and sends fewer packets.
+
+## The third answer
+
+**Short heights win in calm and lose twice as much under faults, so [heights now lengthen for any straggler](../decisions/pace.md#one-straggler-is-enough-after-all).** These are single runs of 95a8702c, one after the other, for 155 core-hours together, with a yardstick of 82 µs.
+The median machine lost 9 to 12% of its time in calm, and the worst 50 to 70%. Neither run had a wrong answer. `trial` calls both "not run", since one generator was starved: in `return` of the first, and throughout the second.
+
+| p50, p99 in ms | 50 ms | 125 ms | Limit |
+|---|---|---|---|
+| Calm, 30,000 a second | 272, 390 | 324, 565; the quiet generators had 464 to 535 | 350 |
+| In flight as a third is paused | 268, 2,200 | 356, 710 | 1,200 |
+| A third paused | 765, 2,680 | 605, 1,340 | 800 |
+| They wake | 272, 1,780 | 338, 800 | 800 |
+| A third withholds | 635, 2,640 | | 800 |
+| Calm, 100,000 a second | 368, 595 | | 450 |
+| A region killed | 760, 1,500 | | 800 |
+| It returns | 590, 3,080 | | 800 |
+
+| Where the time goes | Calm, 50 ms | Paused, 50 ms | Calm, 125 ms | Paused, 125 ms | 100,000 a second, 50 ms |
+|---|---|---|---|---|---|
+| The limit, counted as before | 170 | 170 | 170 | 170 | 180 |
+| A height, in ms | 61 | 221 | 127 | 168 | 93 |
+| *ms from the start of a build until half, 90% and all had:* | | | | | |
+| The proposal sent | 18 | 30 | 30 | 27 | 60 |
+| The proposal | 64, 76, 173 | 85, 95, 168 | 74, 93, 177 | 70, 87, 133 | 108, 128, 262 |
+| Every application's result | 66, 88, 282 | 89, 114, 379 | 79, 121, 291 | 74, 104, 282 | 114, 217, 692 |
+| Their precommit sent | 120, 133, 179 | 302, 316, 399 | 131, 149, 193 | 302, 320, 380 | 186, 207, 257 |
+| The certificate | 168, 178, 350 | 416, 423, 500 | 181, 199, 453 | 416, 433, 459 | 242, 265, 655 |
+| The height applied | 170, 183, 1,050 | 424, 434, 605 | 186, 208, 1,400 | 420, 440, 497 | 249, 359, 10,637 |
+| A validator's CPU for each transaction, in µs | 69 | 52 | 56 | 48 | 35 |
+| *The median running machine's eight cores:* | | | | | |
+| In programs | 17% | 13% | 14% | 14% | 32% |
+| In the kernel | 17% | 14% | 14% | 13% | 23% |
+| Waiting for the disk | 0.7% | 0.4% | 0.5% | 0.4% | 0.7% |
+| Taken by the host | 10% | 8% | 13% | 9% | 9% |
+| Idle otherwise | 54% | 64% | 55% | 63% | 32% |
+
+No height of `paused` lost a round in either run. At 50 ms, each 2 s of the pause had a p99 of 2,920 and 2,270 ms at first, and then mostly 700 to 1,400, as at 125 ms. Withholding began the same way, with 3,440 and 1,590.
+It was over 2,000 again for the last 4 s. So short heights cost most at a fault's onset, presumably because the slow machines are furthest behind then.
+In calm, 102 of the typical receipt's 272 ms pass before its build, 120 in the three trips after it, and 50 in the build, the votes and the quorum's tail.
