@@ -138,7 +138,7 @@ func (e *Engine) awaitedByQuorumKey() []string {
 		if own := r.power(v.self); own < r.quorum || 2*r.weigh(func(i int) bool { return g.hasVouched(i) && !g.hasDoubts(i) }) > r.members.Total()-own {
 			continue
 		}
-		if silent := r.namesBut(func(i int) bool { return i == v.self || g.hasAnswered(i) }); silent != nil {
+		if silent := r.namesBut(func(i int) bool { return i == v.self || g.isHeard(i) }); silent != nil {
 			return silent
 		}
 		if r.weigh(g.hasRecord) == 0 {

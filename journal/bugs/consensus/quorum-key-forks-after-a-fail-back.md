@@ -14,6 +14,9 @@ That was not enough. The same tester then rolled the large peer back to an image
 All three holes had one form: the key listed the ways in which a peer can forget, and missed one. It now counts toward the half only a peer that proves with its memo that it has forgotten nothing. Otherwise it must hear every peer, and one with a record.
 At first over half had to have their records then too. That halted five of some 3,700 simulated histories, although the one peer that remembered had answered.
 
+The new rule also overlooked the answers that come while the node is still opening, which the old one had counted. A key whose only peer answered then and went down waited for ever, as `TestAValidatorHearsItsWitnessWhileHistoryWaitsForTheDisk` showed.
+Such an answer shows stints and statements like any other, so it counts toward hearing every peer, and says whether that peer has its record. It does not count toward the half with memos.
+
 To wait for every peer always would be the strongest rule that any program can have, and would also cover liars with half of the peers' power. But the smallest validator could then halt the chain at each restart of the large one, and all peers together may lie anyway, since they hold under a third.
 
 **Cost.** A power loss of all needs the operator of such a validator if any peer stays off. So does a restart before half of its peers' power has ever started.
