@@ -34,6 +34,8 @@ func (v *voter) objection(height format.Height) string {
 		return rejoin.AwaitsRosters
 	case !settled && (greeted || v.engine.greeting.isQuorate()):
 		return fmt.Sprintf("waiting up to %v for the other validators, in case this disk was rolled back", v.engine.greeting.patience)
+	case !greeted && v.engine.greeting.awaitsRest():
+		return fmt.Sprintf("waiting up to %v for the other validators, in case those that have just started have run on other machines", v.engine.greeting.patience)
 	case !greeted && v.engine.awaitedByQuorumKey() != nil:
 		return whyUnheard("this key is a quorum by itself, and may have run on another machine", v.engine.awaitedByQuorumKey())
 	case !greeted:

@@ -17,6 +17,7 @@ import (
 // A stint lasts as long as a memo. Each greeting names it, and so does each answer, and the other side saves it before
 // that counts. A key signs only once a quorum has answered, so the quorums of a spare and of the machine that comes back
 // share a validator, which shows the later stint. The memo then proves nothing, and the start is like the first after a reboot.
+// The shared validator may have come back from a spare itself, so one that is starting counts only late: see [greeting.isPremature].
 
 // A stint is what a memo holds of one.
 type stint struct {

@@ -25,5 +25,26 @@ To wait for every peer always would be the strongest rule that any program can h
 
 ## Several keys
 
-**This is not mended.** Another tester moved two validators with 35 of 101 each to spares, ran 100 heights, and started both first machines while the other 31 were away. They vouched for each other by their memos, and certified a second root.
-Those machines see just what they would after a restart beside an absent 31, which must go on. A rule that waits for more would halt every such restart, so it is listed as a limit, and the operator's page says what to do. No test shows it.
+**This is mended only while one of the rest can be reached.** Another tester moved two validators with 35 of 101 each to spares, ran 100 heights, and started both first machines. They vouched for each other by their memos, and certified a second root within a second, although the other 31 were only paused for half of that.
+We first listed it as a limit, since those machines see just what they would after a restart beside an absent 31, which must go on. But that shows only that a wait must end, and not that there can be none.
+
+**Cause.** A spare is noticed because its quorum shares a validator with that of the machine which comes back. Here the shared validator had come back from a spare itself.
+
+**Fix.** An answer says whether its validator is starting too. If so it counts only once all have answered, or 15 s after a quorum has, or after 1 s if the ports of all the silent are closed.
+The rule is in the one function that says who has vouched, so it also holds for the half that a quorum key awaits. It does not replace that key's own rule, which no timer ends.
+
+| Also considered | Why not |
+|---|---|
+| Always wait for all, up to a bound | It needs no new field, but one restart beside a dead validator would halt the chain for that long. |
+| Wait unless peers with over a third have kept running | On paper. A liar and a laggard could make up that third, and a large validator would wait when it restarts alone. |
+| 15 s for every absent validator | It was built first, and failed three tests that restart a quorum beside a stopped validator. In one the quorum restarts every 5 s, and never committed. |
+| One bound that is short enough for those tests | It would be under 2 s, which a running peer on a slow link misses. |
+
+**Cost.** A launch, a rolling restart beside a dead validator and a restart of all still vote within 250 ms of fake time. A quorum that restarts beside a stopped node waits 1 s.
+Beside a silent machine it waits 15 s, so it commits nothing while it keeps restarting faster than that. A proxy that accepts connections for a stopped node makes that look silent.
+
+**What remains.** The fork still comes if each of the rest is stopped, silent for 15 s, lying or forgetful. A firewall that rejects connections both ways makes a running validator look stopped.
+First machines that have never signed do not wait, or every launch beside an absent validator would. No model has this rule.
+
+**Test.** `TestValidatorsThatFailBackTogetherWaitForTheRest` fails in all four cases without the rule, and `TestOnlyARestartOfSeveralBesideAnAbsentValidatorWaits` checks the cost.
+With real processes nothing was signed twice when the rest were paused for 0.5 s or for 10 s. With the rest stopped, the chain still forked.

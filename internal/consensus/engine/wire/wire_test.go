@@ -78,6 +78,7 @@ func FuzzAnswer(f *testing.F) {
 		Vouches:      true,
 		Doubts:       true,
 		Forgot:       true,
+		Starting:     true,
 		Proposal:     proposal,
 		Witnessed:    &vote,
 		Stints:       []Stint{{Number: 5}},

@@ -1,0 +1,106 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/signer"
+)
+
+// The first validators move to spares, and the chain goes on. Their first machines then start together, and hear the last validator late.
+func TestValidatorsThatFailBackTogetherWaitForTheRest(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		powers []int64
+		movers int
+		liar   bool // the validator after them, which they hear at once
+	}{
+		"two are a quorum":            {powers: []int64{35, 35, 30}, movers: 2},
+		"three of four":               {powers: []int64{1, 1, 1, 1}, movers: 3},
+		"one of them is a quorum":     {powers: []int64{70, 20, 10}, movers: 2},
+		"two and a liar are a quorum": {powers: []int64{1, 1, 1, 1}, movers: 2, liar: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inArena(t, 0, c.powers, func(t *testing.T, a *arena) {
+				a.useFormat(genesis.Format4)
+				all, firsts := []int{0, 1, 2, 3}[:len(c.powers)], slices.Clone(a.seats[:c.movers])
+				movers, far := all[:c.movers], len(all)-1
+				a.start(all...)
+				must.Get(a.seats[far].Await(t.Context(), 5))
+				a.stop(movers...)
+				time.Sleep(time.Second)
+				for _, i := range movers {
+					spare := &seat{fs: vfs.NewMem(), chain: &fakeChain{self: i}}
+					check(t, errors.Join(signer.Recover(spare.fs, "signer", nil), signer.Void(spare.fs, "signer", a.seats[far].Newest())))
+					a.moveTo(i, spare)
+				}
+				if !a.decidesWithin(time.Minute, 30, all...) || len(a.twice) > 0 {
+					t.Fatalf("the script has failed: %s, %v", a.seats[0].Status().Reason, a.twice)
+				}
+
+				a.stop(movers...)
+				a.setCut(func(from, _ int) bool { return from == far })
+				if c.liar {
+					a.stop(c.movers)
+					a.traitor(c.movers)
+				}
+				for i, first := range firsts {
+					a.moveTo(i, first)
+				}
+				votes := func() bool { return slices.ContainsFunc(firsts, func(s *seat) bool { return s.Status().Voting }) }
+				early := a.within(witnessPatience-time.Second, votes)
+				time.Sleep(500 * time.Millisecond) // in which any that vote would sign
+				a.setCut(nil)
+				if late := a.within(2*witnessPatience, votes); early || late || len(a.twice) > 0 {
+					t.Errorf("they vote before they have heard the rest (%t) or after (%t), and have signed %d times again", early, late, len(a.twice))
+				}
+			})
+		})
+	}
+}
+
+func TestOnlyARestartOfSeveralBesideAnAbsentValidatorWaits(t *testing.T) {
+	t.Parallel()
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		votesAtOnce := func(what string, started ...int) {
+			a.stop(started...)
+			a.start(started...)
+			for _, i := range started {
+				if s := a.seats[i]; !a.within(250*time.Millisecond, func() bool { return s.Status().Voting }) {
+					t.Fatalf("after %s, validator %d says: %s", what, i, s.Status().Reason)
+				}
+			}
+			if !a.advancesWithin(witnessPatience) {
+				t.Fatalf("after %s the chain stands", what)
+			}
+		}
+		votesAtOnce("a launch beside an absent one", 0, 1, 2)
+		for i := range 3 {
+			votesAtOnce("a restart beside an absent one", i)
+		}
+		votesAtOnce("a restart of all", 0, 1, 2, 3)
+		a.stop(0, 1, 2, 3)
+		a.start(0, 1, 2)
+		votes := func() bool { return a.seats[0].Status().Voting }
+		if a.within(stoppedPatience, votes) || !a.within(250*time.Millisecond, votes) || !a.advancesWithin(witnessPatience) {
+			t.Errorf("beside a stopped one it does not wait just %v, and says %q", stoppedPatience, a.seats[0].Status().Reason)
+		}
+		a.stop(0, 1, 2)
+		a.setCut(func(from, _ int) bool { return from == 3 })
+		a.start(0, 1, 2)
+		time.Sleep(2 * stoppedPatience)
+		if reason := a.seats[0].Status().Reason; !strings.Contains(reason, "have just started") {
+			t.Errorf("beside a silent one it says %q", reason)
+		}
+		if !a.within(witnessPatience, votes) || !a.advancesWithin(witnessPatience) {
+			t.Errorf("the wait does not end: %s", a.seats[0].Status().Reason)
+		}
+	})
+}
