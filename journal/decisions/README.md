@@ -29,6 +29,7 @@
 - [client-survey](client-survey.md): How a client learns that a transaction is lost
 - [client-trust](client-trust.md): What a client believes
 - [consensus-engine](consensus-engine.md): How much of CometBFT to use
+- [consensus-size](consensus-size.md): Why `internal/consensus` has not shrunk
 - [conveyor](conveyor.md): More bundles through one pool
 - [cost-of-a-height](cost-of-a-height.md): What a height costs, when there are twenty a second
 - [critical-path](critical-path.md): What the engine adds to a height
@@ -49,6 +50,7 @@
 - [format-4](format-4.md): Charter format 4: additions, and a head with named parts
 - [gate](gate.md): A gate that runs each test once
 - [generator](generator.md): A generator that is not the limit
+- [grants](grants.md): Grants: a signer's guard for votes that are made ahead
 - [guides](guides.md): Guides and alerts
 - [hand-offs](hand-offs.md): Hand-offs at the peak
 - [heights-in-flight](heights-in-flight.md): Three heights in flight
@@ -84,6 +86,7 @@
 - [owed-signatures](owed-signatures.md): Signatures that a starved voter owes
 - [own-core](own-core.md): A consensus core of our own
 - [own-less](own-less.md): What of our own earns its place?
+- [pace](pace.md): The pace of heights
 - [pacing](pacing.md): The block interval, and dead proposers
 - [packets](packets.md): Batches leave with the votes
 - [page](page.md): A page that a busy validator can afford
@@ -122,6 +125,7 @@
 - [scopes](scopes.md): A member reads only its own business
 - [scouting](scouting.md): What a bundle costs its proposer
 - [serial-numbers](serial-numbers.md): Serial numbers for deals, lots and invoices
+- [serial-path](serial-path.md): What bounds a build
 - [set-block-interval](set-block-interval.md): The council sets the block interval
 - [shares](shares.md): Shares: an assured rate for each application, and a short queue beyond it
 - [signatures](signatures.md): Verifying signatures

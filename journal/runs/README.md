@@ -2,12 +2,16 @@
 
 <!-- Generated by journal/index. -->
 
+- [a-hundred-million-accounts](a-hundred-million-accounts.md): A hundred million accounts on one validator
+- [a-return-among-seven-machines](a-return-among-seven-machines.md): A return with 50 million accounts, among seven machines
 - [attack-on-followers-and-reads](attack-on-followers-and-reads.md): An attack on followers, past reads and the members' gate
 - [attack-on-signers-and-charter](attack-on-signers-and-charter.md): An attack on signers, the charter and the index
+- [attacks-on-the-core](attacks-on-the-core.md): Attacks on the core
 - [attacks-until-be37683](attacks-until-be37683.md): What each attack cost at be37683, and its tests
 - [audits-after-be37683](audits-after-be37683.md): The black-box audit after be37683
 - [audits-until-be37683](audits-until-be37683.md): Every promise, its verdict at be37683, and the audits until then
 - [bad-day](bad-day.md): What real machines said about the bad day
+- [busy-days-and-overload](busy-days-and-overload.md): A busy day, overload and one gateway
 - [changed-tests-after-35f00689](changed-tests-after-35f00689.md): A second reading of the changed tests
 - [changed-tests-after-5083a1bd](changed-tests-after-5083a1bd.md): The tests and promises that changed after 5083a1bd
 - [changed-tests-after-9270abea](changed-tests-after-9270abea.md): A second reading after 9270abea
@@ -28,10 +32,12 @@
 - [hundred-machines](hundred-machines.md): The bad day on 100 machines, after terms and holdings
 - [large-states](large-states.md): Large states and old reads, at full size
 - [losing-a-receipt](losing-a-receipt.md): Trying to lose a receipt, with real processes
+- [national-on-one-machine](national-on-one-machine.md): national.json on one machine
 - [one-machine](one-machine.md): One machine, after terms and holdings
 - [other-systems](other-systems.md): Megablock beside Fabric-X and Cosmos at be37683
 - [overload-and-one-gateway](overload-and-one-gateway.md): Overload, the highest rate and one gateway, on a quiet machine
 - [payments](payments.md): Payments at the full rate
+- [quarter-million](quarter-million.md): A quarter of a million a second on 100 machines
 - [returns-on-hundred-machines](returns-on-hundred-machines.md): Where a returning validator's time went, on 100 machines
 - [review-of-tests-for-grants-and-short-heights](review-of-tests-for-grants-and-short-heights.md): A review of the tests that changed with grants and heights of 50 ms
 - [review-of-tests-for-heights-in-flight](review-of-tests-for-heights-in-flight.md): A review of the tests that changed with the heights in flight
@@ -44,7 +50,9 @@
 - [tests-at-35f00689](tests-at-35f00689.md): Tests at 35f00689, and of the fixes after it
 - [tests-at-720fe602](tests-at-720fe602.md): Tests at 720fe602, and of the fixes after it
 - [tests-at-9270abea](tests-at-9270abea.md): Tests at 9270abea, and of the fixes after it
+- [tests-of-fail-backs-revocations-and-ranges](tests-of-fail-backs-revocations-and-ranges.md): Tests of fail-backs, revocations and ranges
 - [tests-of-format-4](tests-of-format-4.md): Tests of format 4 from the outside
+- [tests-of-grants-attestations-and-freezes](tests-of-grants-attestations-and-freezes.md): Tests of grants, attestations and freezes
 - [tests-of-heights-in-flight](tests-of-heights-in-flight.md): Tests of the heights in flight, and of what came with them
 - [tests-of-the-fixes-after-5083a1bd](tests-of-the-fixes-after-5083a1bd.md): New tests of 5083a1bd, and tests of the fixes that followed
 - [vector-bounds](vector-bounds.md): A second proof of the vector verifier's bounds

@@ -42,3 +42,4 @@
 - [unknown-application-was-final](unknown-application-was-final.md): A refusal for an unknown application was taken as final
 - [used-reference-called-absent](used-reference-called-absent.md): A reference's use that could not be shown was called absent
 - [void-link-was-kept](void-link-was-kept.md): A client kept an amendment that a recovery had voided
+- [woken-validators-used-up-the-tries](woken-validators-used-up-the-tries.md): Validators that had just woken used up a payment's tries

@@ -36,6 +36,7 @@
 - [old-reboot-waits-for-a-newcomer](old-reboot-waits-for-a-newcomer.md): A reboot that was long over halted the chain when a validator was added
 - [operator-names-a-followers-key](operator-names-a-followers-key.md): One operator could keep every validator, and a follower, from starting
 - [overlap](overlap.md): Why `overlap.json` fails: its quorum needs the slow links, and then every copy
+- [quorum-key-forks-after-a-fail-back](quorum-key-forks-after-a-fail-back.md): A key that is a quorum by itself forked the chain after a fail-back
 - [ran-alone](ran-alone.md): A validator that had once run alone could not join its network by the advice that it gave
 - [reboots-before-a-move](reboots-before-a-move.md): Reboots at the last height before a move halted the chain
 - [record-written-back](record-written-back.md): A backup that was written back in place passed for the signer's record
