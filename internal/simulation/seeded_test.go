@@ -34,6 +34,8 @@ import _ "unsafe"
 
 var seededState uint64
 
+var channelBirths uintptr
+
 func SeedScheduler(seed uint64) { seededState = seed }
 
 //go:nosplit
@@ -72,6 +74,10 @@ func byBirth(children map[canceler]int) []canceler {
 	swap("context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"),
 	swap("context/context.go", "p.children[child] = struct{}{}", "births++; p.children[child] = births"),
 	swap("context/context.go", "for child := range c.children", "for _, child := range byBirth(c.children)"),
+	// A select takes its channels in that order too. It starts their timers as it goes, and each of those draws from the seed.
+	swap("runtime/chan.go", "\tlock mutex\n", "${0} birth uintptr\n"),
+	swap("runtime/chan.go", "c.dataqsiz = uint(size)", "${0}; channelBirths++; c.birth = channelBirths"),
+	swap("runtime/select.go", "return uintptr(unsafe.Pointer(c))", "return c.birth"),
 	// Nothing depends on real time, or on how long the process has run.
 	swap("runtime/proc.go", "if retake(now) != 0 {", "if false {"),
 	swap("runtime/proc.go", "pp.schedtick%61 == 0 && !sched.runq.empty()", "false"),

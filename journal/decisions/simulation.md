@@ -19,7 +19,7 @@ lies between them, in shells made of goroutines, locks and timers. So the shells
 | **`synctest` on a runtime that takes a seed** | The product runs as it is, and the seed also varies the order of goroutines | It depends on some lines of Go's own sources. |
 
 Only the last was built. `go test -overlay` replaces files for one build and changes none on disk, so the tests build
-themselves again with 17 one-line edits to the standard library and two small files. Each edit must match exactly once,
+themselves again with 20 one-line edits to the standard library and two small files. Each edit must match exactly once,
 so a new Go fails with the name of the edit rather than running unseeded. A process has one processor, no preemption,
 and no garbage collection within a seed. The same mechanism shrinks a dozen constants of the product (caches, the distance
 between checkpoints, the least history), so that 20 heights reach replay, pruning, snapshots and rehearsals. The product has no hook.
@@ -28,6 +28,12 @@ For a while a seed did not always give one history. At 322ba83 seed 160 had a se
 a `select` locks its channels, and maps keyed by addresses. A trace of every goroutine switch showed the cause. The runtime's sweeper and scavenger wake by real time, and so one or two of them sat in a run queue.
 That changes no order, until a burst of over 256 goroutines spills into the global queue and comes back in batches of 128. The queue now holds 16,384. `TestOneSeedGivesOneHistory` also adds a goroutine
 that wakes every 100 µs, so that it no longer finds such a cause only by luck.
+
+One of those suspects was guilty later. At 95a8702c seed 352 had a second history in about one run of a hundred. We first looked for a real clock or a system call in the product, and found neither at fault.
+A `select` goes through its channels in the order of their addresses, and starts their timers as it goes. Each start draws from the seed, so two timers swapped their draws whenever the allocator put the newer
+channel lower, as it sometimes did in the catch-up courier's `await`. That reshapes the heap of timers, and with it which stopped timers are swept out and must draw again. In the trace the two runs agreed
+for 85,265 switches, until a ticker took one draw more. Reversing the order in one `select` by hand gave exactly the second history.
+Channels are now ordered by birth, and 300 runs of that seed gave one history. The 12 seeds that we compared kept their usual histories.
 
 ## What runs
 
