@@ -64,3 +64,16 @@ Two of seven validators withhold. The limits in `withhold` are a p99 of 800, and
 - Nothing here says how 100 validators behave, or a processor with IFMA, or a higher rate. At 45,000 a second, an earlier run of `needed` was [worse than the release's](../decisions/keeping-up.md).
 - Over a hundred commits lie between the two, and they change the client and `trial` too. No gain can be given to one change.
 - Two or three short runs do not give a rate of failure. In particular, `withhold` does not reliably meet its limits.
+
+## With heights of 50 ms
+
+`steady.json` ran again in the same way, with 2877b42a against the release, on an AMD EPYC. All six runs passed.
+
+| Run | Seed | Yardstick, µs | p50, p99 in ms | A height, ms | CPU, µs a transaction |
+|---|---|---|---|---|---|
+| The release | 8597 | 77 | 290, 380 | 135 | 51.7 |
+| 2877b42a | 14553 | 71 | 223, 270 | 52 | 59.0 |
+| The release | 10345 | 72 | 288, 372 | 135 | 48.1 |
+| 2877b42a | 21385 | 69 | 221, 264 | 52 | 55.2 |
+| The release | 6367 | 65 | 286, 368 | 134 | 44.8 |
+| 2877b42a | 27902 | 66 | 216, 256 | 51 | 51.6 |

@@ -48,3 +48,7 @@ First machines that have never signed do not wait, or every launch beside an abs
 
 **Test.** `TestValidatorsThatFailBackTogetherWaitForTheRest` fails in all four cases without the rule, and `TestOnlyARestartOfSeveralBesideAnAbsentValidatorWaits` checks the cost.
 With real processes nothing was signed twice when the rest were paused for 0.5 s or for 10 s. With the rest stopped, the chain still forked.
+
+**A second reader's finds,** by reading only. A key with over two thirds begins its wait at its own start, and remembers that its peers were stopped. So at powers of 70, 20 and 10, the first can fork as soon as a failed-back second starts, although the third answers a moment later.
+The wait should begin at the first answer that says `Starting`. At 35, 35 and 30, one first machine that has never signed ends the wait of both. Neither is mended, and no test shows them.
+The three restart tests kept their limits, but their rig now shows a stopped seat as a closed port, so they no longer demand progress beside a silent machine.
