@@ -39,23 +39,29 @@ type watch struct {
 
 	height  format.Height // the highest that it was told of
 	began   time.Time     // when that was
+	firm    format.Height // the highest less its lag, which only a decision can raise
 	since   time.Time     // the same, or the last pause
 	through format.Height // the last whose time may be stale
 	waited  bool          // for those heights; otherwise the node has only just started
 }
 
-// note is told of each height that is being built or judged.
-func (w *watch) note(height format.Height, now time.Time) {
+// note is told of each height that is being built or judged, and of its [contract.Round.Lag].
+// Heights in flight begin in a burst however slowly they are decided, so only one that follows a further decision counts as quick.
+func (w *watch) note(height, lag format.Height, now time.Time) {
 	if w.since.IsZero() {
 		w.began, w.since, w.through = now, now, height+staleHeights-1
 	}
 	wait := now.Sub(w.since)
 	if height > w.height {
-		if w.quick++; wait > w.least {
+		if height > w.firm+lag {
+			w.firm = height - lag
+			w.quick++
+		}
+		if wait > w.least {
 			w.quick = 0
 		}
 		// A proposer builds while the height below is open, so only the one before that has surely been accepted.
-		if w.quick >= quickHeights && w.height-1 > w.through {
+		if w.quick >= quickHeights && w.firm > w.through+1 {
 			w.pauses, w.slow = 0, 0
 		}
 		if now.Sub(w.began) > w.least {
@@ -95,7 +101,7 @@ type guard struct {
 func (g *guard) judge(round contract.Round) (refuses, idles bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.watch.note(round.Height, time.Now()); round.Height > g.watch.through+round.Lag {
+	if g.watch.note(round.Height, round.Lag, time.Now()); round.Height > g.watch.through+round.Lag {
 		return false, false
 	}
 	looksStale := g.wall().Sub(time.UnixMilli(round.Time)) > g.watch.least

@@ -124,6 +124,21 @@ func TestAHeightThatOnlySeemsQuickBeginsNoNewLullOnASlowNetwork(t *testing.T) {
 	})
 }
 
+// Its proposer builds two heights ahead of one that is then decided quickly, and the next are slow again.
+func TestHeightsThatAreBuiltAheadBeginNoNewLullOnASlowNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRun(t, 0, 0)
+		r.play(20, 8*time.Second)
+		for _, lag := range []format.Height{0, 1, 2} {
+			r.round.Lag = lag
+			r.play(1, interval)
+		}
+		if got := r.play(5, 8*time.Second); got != "wwwww" {
+			t.Errorf("the slow heights after them were %q", got)
+		}
+	})
+}
+
 func TestASlowNetworkOrdersWorkSoonAfterItsStart(t *testing.T) {
 	bug := knownbug.Expect(t, "where every height is slow, the first six or seven after a start order nothing")
 	synctest.Test(t, func(t *testing.T) {

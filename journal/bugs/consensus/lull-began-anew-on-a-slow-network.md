@@ -17,3 +17,12 @@ A first try raised it at a pause within two heights of the last. A model that re
 **What stays.** The first six or seven heights after a start order nothing. At 5083a1bd the payment took 20 s.
 
 **Tests.** `TestAHeightThatOnlySeemsQuickBeginsNoNewLullOnASlowNetwork`, `TestThreeSlowHeightsShowThatTheNetworkIsSlow` and `TestOneHaltDoesNotPassForASlowNetwork`. Each failed before its fix.
+
+## Again, with heights in flight
+
+Seed 625000012 at 2877b42a made no progress for 225 s. Its links take a second and five of seven validators are faulty, so a height takes 8 s. We first suspected the size of late rounds' cuts, and then the holdings, but the proposers never asked for a cut: they were in a lull.
+
+A proposer builds up to three heights in a burst, and the watch took those for three quick heights. It forgot that the network is slow, and the next slow height began a lull of five.
+Now a height counts as quick only if a further decision has dated it. `TestHeightsThatAreBuiltAheadBeginNoNewLullOnASlowNetwork` fails without that. The seed's history is the same through height 16, and then passes.
+
+That world still wastes seven rounds in most heights, since each honest validator's first turns are passed. We did not trace that.
