@@ -54,7 +54,8 @@ func (x *Executor) view(ctx context.Context, tx *format.Tx) (order.View, *openHe
 	x.stateMu.RLock()
 	view := x.state.View(tx)
 	x.stateMu.RUnlock()
-	h, err := x.awaitOpen(ctx, view.Height()+1, nil)
+	// No tentative height will do, since it may stand on another block than the view does.
+	h, err := x.awaitOpen(ctx, view.Height()+1, func(*openHeight) bool { return false })
 	return view, h, err
 }
 

@@ -15,6 +15,7 @@
 - [dissenter-wrongly-made-to-vote](dissenter-wrongly-made-to-vote.md): The simulation demanded a vote of a dissenter that could not be shown right
 - [door-beside-a-hung-application](door-beside-a-hung-application.md): Beside a hung application, the door refused the wrong work, and a bundle ran after its end
 - [dry-run-forgot-the-price](dry-run-forgot-the-price.md): A dry run forgot the price
+- [dry-run-froze-the-node](dry-run-froze-the-node.md): A dry run froze the node
 - [dry-run-leaves-a-version](dry-run-leaves-a-version.md): A dry run whose reply was late or too large left a version in the application
 - [dry-run-of-two-heights](dry-run-of-two-heights.md): A dry run mixed two heights, saw pending references, and blamed a sound application
 - [early-vote-spoilt-the-history](early-vote-spoilt-the-history.md): An early vote for format 3 left a history that could not be replayed
@@ -37,6 +38,7 @@
 - [quarantined-bundle-left-no-evidence](quarantined-bundle-left-no-evidence.md): Under quarantine, a dispute over a bundle left no evidence and no line in the log
 - [query-by-later-rules](query-by-later-rules.md): After an upgrade, a named query at an earlier height was answered by the new rules
 - [queued-file-applied-after-its-end](queued-file-applied-after-its-end.md): A queued file of one leg applied after its end
+- [receipt-missing-after-an-outage](receipt-missing-after-an-outage.md): A receipt was missing after an application's outage
 - [single-waited-across-an-upgrade](single-waited-across-an-upgrade.md): A single that waited across an upgrade stranded a copy whose release had dropped the old rules
 - [singles-only-dissent-had-no-alarm](singles-only-dissent-had-no-alarm.md): The status named no evidence for the dissent of a `singles_only` application
 - [slow-commit-froze-an-application](slow-commit-froze-an-application.md): An application whose Commit outlasts a height never ran another transaction
