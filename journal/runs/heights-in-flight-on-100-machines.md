@@ -138,3 +138,8 @@ The median machine lost 9 to 12% of its time in calm, and the worst 50 to 70%. N
 No height of `paused` lost a round in either run. At 50 ms, each 2 s of the pause had a p99 of 2,920 and 2,270 ms at first, and then mostly 700 to 1,400, as at 125 ms. Withholding began the same way, with 3,440 and 1,590.
 It was over 2,000 again for the last 4 s. So short heights cost most at a fault's onset, presumably because the slow machines are furthest behind then.
 In calm, 102 of the typical receipt's 272 ms pass before its build, 120 in the three trips after it, and 50 in the build, the votes and the quorum's tail.
+
+## The fourth question
+
+Does lengthening heights for any straggler keep the gain in calm and undo the loss under faults? And is the result better than ee4f8228 at all? Hosts differ by half from one cluster to the next, so no comparison so far is fair.
+Both questions are about the slowest of 100 real machines, which one machine cannot show. The same cluster runs `onset.json` with this build, and then with the release.
