@@ -68,9 +68,7 @@ func (f failBack) signsAgain(t *testing.T) (again bool) {
 		if f.gone {
 			check(t, signer.Recover(spare.fs, "signer", []int{honest}))
 		}
-		a.mu.Lock()
-		a.seats[victim] = spare
-		a.mu.Unlock()
+		a.place(victim, spare)
 		spare.skew = f.skew
 		run := a.open(victim)
 		spare.voter.stint.stint = stintAfter(0, spare.clock.wall())

@@ -149,9 +149,7 @@ func TestAResumedSnapshotLearnsOfItsLaterVotesFromThoseWhoBringItUpToDate(t *tes
 		check(t, copied.memo().Write(snapshot.memo().Read()))
 		snapshot.chain.unready.Store(true)
 		link.frozen.Store(true)
-		a.mu.Lock()
-		a.seats[key] = copied
-		a.mu.Unlock()
+		a.place(key, copied)
 		a.start(key)
 		a.failedRounds(1, 30)
 		unheard.Store(true)

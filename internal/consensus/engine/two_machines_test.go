@@ -24,9 +24,7 @@ func (a *arena) announceMove(slot int) *seat {
 // moveTo has a slot's address lead to another machine.
 func (a *arena) moveTo(slot int, machine *seat) {
 	a.stop(slot)
-	a.mu.Lock()
-	a.seats[slot] = machine
-	a.mu.Unlock()
+	a.place(slot, machine)
 	a.start(slot)
 }
 
