@@ -1,6 +1,7 @@
 package execute_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -59,6 +60,25 @@ func TestADryRunSeesNoReferenceOfAPendingTransaction(t *testing.T) {
 			}
 		})
 	}
+}
+
+// At that moment the height above the state is still a tentative one.
+func TestADryRunBetweenTwoHeightsWaitsForTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCharteredCluster(t, 1)
+		n, tx, decided := c.nodes[0], c.referenced(7, touching("a")...), c.extend(nil, 0)
+		synctest.Wait()
+		n.WhileOpening(func() { c.announce(decided.Manifest) }, func() {
+			impatient, cancel := context.WithCancel(t.Context())
+			cancel()
+			if _, err := n.DryRun(impatient, tx); !errors.Is(err, execute.ErrCatchingUp) || !errors.Is(err, context.Canceled) {
+				t.Errorf("a dry run that cannot wait gets %v", err)
+			}
+		})
+		if trace, err := n.DryRun(t.Context(), tx); err != nil || trace.Height != decided.Height || trace.Outcome.Status != format.Applied {
+			t.Errorf("a dry run that can wait gets %v at height %d, with the error %v", trace.Outcome, trace.Height, err)
+		}
+	})
 }
 
 func TestADryRunThatWritesTooMuchBlamesNoApplication(t *testing.T) {

@@ -2,6 +2,7 @@ package execute
 
 import (
 	"context"
+	"runtime"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
@@ -43,4 +44,18 @@ func (x *Executor) ObjectionTo(ctx context.Context, round contract.Round, transc
 // NodeBy returns the node's sub-block that a release gives a megablock without a transcript.
 func (x *Executor) NodeBy(release order.Release, m *format.Manifest, batches []*format.Batch) format.SubBlock {
 	return must.Get(x.current().planBy(release, m, batches, func() (format.Transcript, error) { return nil, nil })).settlement.Node
+}
+
+// WhileOpening has a height decided, and calls a function once the state has advanced, but before the next height opens.
+// Fake time stands still meanwhile, so neither function may wait for it.
+func (x *Executor) WhileOpening(decide, meanwhile func()) {
+	x.spending.mu.Lock() // It is the first lock that openAfter takes.
+	defer x.spending.mu.Unlock()
+	decide()
+	for advanced := false; !advanced; runtime.Gosched() {
+		x.stateMu.RLock()
+		advanced = x.state.Height() > x.Height()
+		x.stateMu.RUnlock()
+	}
+	meanwhile()
 }

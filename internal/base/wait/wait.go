@@ -60,10 +60,13 @@ func (c *Change) Fire() {
 // Await evaluates condition under the lock, at first and after each change,
 // until it holds or ctx ends. It reports whether it held.
 func (c *Change) Await(ctx context.Context, mu sync.Locker, condition func() bool) bool {
-	for {
+	check := func() (bool, <-chan struct{}) {
 		mu.Lock()
-		held, changed := condition(), c.Next()
-		mu.Unlock()
+		defer mu.Unlock() // The HTTP server outlives a panic of the condition.
+		return condition(), c.Next()
+	}
+	for {
+		held, changed := check()
 		if held {
 			return true
 		}

@@ -57,3 +57,13 @@ func TestAChangeWakesAllWhoseConditionHolds(t *testing.T) {
 		waiters.Wait()
 	})
 }
+
+func TestAConditionThatPanicsLeavesTheLockFree(t *testing.T) {
+	var mu sync.Mutex
+	defer func() {
+		if cause, free := recover(), mu.TryLock(); cause == nil || !free {
+			t.Errorf("after the panic %v, the lock is free: %t", cause, free)
+		}
+	}()
+	new(Change).Await(t.Context(), &mu, func() bool { panic("on purpose") })
+}
