@@ -36,13 +36,15 @@ Without --motion the signer acts by itself: as a council that is an account, or 
                                                  pass it together with its schema, whose HASH 'megablock conform' prints
   application NAME rules NUMBER | schema 0xHASH | state suspended | state running
   application NAME program 0xHASH                once format 4 is in force: the SHA-256 of its file, or up to 8 one after another
-  application NAME config CONFIG                 under charter format 3, for a suspended one that has never started
+  application NAME joins on | joins off          once format 4 is in force: run a payment whose legs all call it as a single
+  application NAME config CONFIG                 from charter format 3 on, for a suspended one that has never started
   application NAME max_growth | free_growth | leg_price | public_rate | byte_share NUMBER
   set byte_price | growth_price | node_price | row_price | max_rows NUMBER
   set council @ACCOUNT | quarantine on | quarantine off
+  set format NUMBER                              the version of the network's rules, which cannot be lowered: 'megablock status' prints this call
   set block_interval MILLISECONDS                once format 4 is in force: 50 or more, and quotas allow as much a second as before
   set earlier_heights 0xROOT                     after 'set format 4': 'megablock amend earlier-heights' prints this call
-  accept                                         under charter format 3, the account that 'set council' has named sends this to take over
+  accept                                         from charter format 3 on, the account that 'set council' has named sends this to take over
   grant @ACCOUNT RATE CREDIT MAX_RANGES          opens a row if need be, sets its rate and ranges (16 or more), and adds credit`
 
 type amendFlags struct {
