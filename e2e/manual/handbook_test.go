@@ -115,7 +115,7 @@ func TestTheOperatorsHandbook(t *testing.T) {
 		machines = append(machines, m)
 	}
 	treasury := newMachine("treasury")
-	assemble := strings.Replace(h.block("megablock genesis"), "--network", fmt.Sprint("--block-interval ", BlockInterval, " --network"), 1)
+	assemble := strings.Replace(h.block("megablock genesis"), "--network", fmt.Sprint("--application tips --block-interval ", BlockInterval, " --network"), 1)
 	WantText(t, treasury.run(assemble), "Wrote genesis")
 	together(machines, h.block("cp genesis/"))
 	pay := fmt.Sprintf("megablock tx --timeout %v --from treasurer ledger burn USD 1, tips add 1", Patience)
