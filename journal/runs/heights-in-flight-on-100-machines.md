@@ -143,3 +143,4 @@ In calm, 102 of the typical receipt's 272 ms pass before its build, 120 in the t
 
 Does lengthening heights for any straggler keep the gain in calm and undo the loss under faults? And is the result better than ee4f8228 at all? Hosts differ by half from one cluster to the next, so no comparison so far is fair.
 Both questions are about the slowest of 100 real machines, which one machine cannot show. The same cluster runs `onset.json` with this build, and then with the release.
+It then runs `quarter-million.json`, which has not run since the door's mends, and which one machine cannot offer to 100 validators.
