@@ -144,3 +144,31 @@ In calm, 102 of the typical receipt's 272 ms pass before its build, 120 in the t
 Does lengthening heights for any straggler keep the gain in calm and undo the loss under faults? And is the result better than ee4f8228 at all? Hosts differ by half from one cluster to the next, so no comparison so far is fair.
 Both questions are about the slowest of 100 real machines, which one machine cannot show. The same cluster runs `onset.json` with this build, and then with the release.
 It then runs `quarter-million.json`, which has not run since the door's mends, and which one machine cannot offer to 100 validators.
+
+## The fourth answer
+
+**This build beats the release by a fifth to a third in calm and under a pause, and a withholding third stalled it for nine seconds.** These are single runs, one after the other on the same machines, with a yardstick of 77 µs.
+With `quarter-million.json` they took 268 core-hours, of which 20 went to a start that a slip in our script spoilt. The median machine lost 3 to 8% of its time, and the worst three 40 to 70%.
+The run of c8097a9a has a verdict: no wrong answer, and limits missed. The release's found no wrong answer either, but its `trial` could not finish the audit at this size.
+
+| p50, p99 in ms | ee4f8228 | c8097a9a | Limit |
+|---|---|---|---|
+| Calm, 30,000 a second | 342, 530 | 308, 432 | 350 |
+| In flight as a third is paused | 348, 3,900 | 342, 650 | 1,200 |
+| A third paused | 855, 1,810 | 550, 1,240 | 800 |
+| They wake | 360, 1,075 | 316, 1,420 | 800 |
+| A third withholds | 690, 1,640 | **7,300, 14,300** | 800 |
+| Calm, 100,000 a second | 486, 775 | 370, 530 | 450 |
+| A region killed | 755, 1,080 | 535, 975 | 800 |
+| It returns | 615, 1,115 | 540, 1,150 | 800 |
+| A validator's CPU for each transaction at 100,000 a second, in µs | 41 | 31 | |
+
+- **Heights took 127 ms throughout the calm,** since some host always lagged. So on such hosts the rule costs what short heights had gained in calm, about 40 ms of the p99, and undoes their loss at a pause's onset.
+- **`withhold`.** The quorum needed a validator whose host took 64% of its time, and had just frozen it for 2.4 s. It had every certificate, but its replay stood idle twice for 3 s while nothing committed. Once it was level, the long timeouts of round 3 cost 1.6 s more.
+  We first blamed its wait for the lanes. The cause was [the pull scheduler's single spare copy](../decisions/pull-scheduler.md), which sat at a silent peer.
+- **`paused`** has its p99 from two seconds in which one starved and needed host took up to 0.8 s to execute a height.
+- **`waking`** has its p99 from two heights. Two such hosts took 0.7 s for them, just as 30 woken validators began to fetch.
+
+**`quarter-million.json` fails.** The network settled 208,000 a second, at 22 µs each. Heights then held about 120,000 transactions and took 500 ms to build, so the proposer's serial build is the limit, at 4 µs a transaction.
+The rest was refused as overload: a tenth of `peak` went unanswered, and its median wait was 2.3 s. With a region killed the network settled 99,000. It never halted.
+The run has no verdict, since generators fell behind under the retries and their checker did not reach the last heights. It found no wrong answer up to there.
