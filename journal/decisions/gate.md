@@ -63,7 +63,7 @@ They now run a build of the node that starts those five seconds only when the te
 | `TestAnOutageOfOneApplicationCostsNoReceiptWithinTheRetention`, at a load of 230 | Probably the load, since it passed at a load of about 80. After the repair, 39 receipts took the room that 93 had taken before, so we suspect that the client sent its large transactions several times. |
 | `TestReadingASmallMegablockTakesLittleMemory`, at a load of 330 | Probably the load, since it passed at about 80. One of the three voters that it needs kept voting nil on the traitor's 33 MB. It stages its attack in real time, so it is now a quiet test. |
 
-One surprise: Linux shares the cores between sessions first, and applies the idle policy only within each. Beside busy programs of other sessions, a job in fake time got a third of a core or less. The gate needs the machine to itself to keep its time.
+One surprise: Linux shares the cores between its automatic groups of processes (one for each `setsid`) first, and applies the idle policy only within each. Beside busy programs of other groups, a job in fake time got a third of a core or less. The gate needs the machine to itself to keep its time.
 
 ## The first whole run on a machine that was nearly quiet
 
