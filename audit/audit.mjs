@@ -6,6 +6,8 @@ import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
+import { accounts } from "./accounts.mjs";
+import { BANK, MEMBER, bankJobs, configureBank } from "./bank.mjs";
 import { check } from "./check.mjs";
 import { AMENDED } from "./council.mjs";
 import { doctor, doctorReturns } from "./doctor.mjs";
@@ -40,6 +42,9 @@ const NETWORKS = { // `after` names the network whose faults must have ended fir
     nodes.forEach((n) => { n.cores = 4; n.configure("capacity", 10000); });
     nodes[0].interpose("notary"); nodes[4].configure("archive", true);
   } },
+  // Its validators prune, and its keys, powers and prices come by a motion. The last validator and the archive serve only members, of which one has a scope.
+  bank: { after: "market", firstPowers: [1, 1, 1, 1], powers: [7, 6, 5, 4], sets: { third: [1], half: [0, 3], over: [1, 2], last: [3] }, followers: 1, window: 240, schedule: BANK, rate: 50, more: bankJobs,
+    configure: (nodes, load) => configureBank(nodes, load.accounts[MEMBER].address.slice(1)) },
 };
 const noted = (figures) => STRICT && Object.keys(figures).some((k) => k.startsWith("note_") && !/^note_(moved|caught_up|damage)$/.test(k)); // those three only say how a fault went
 const SIGNALS = ["SIGINT", "SIGTERM", "SIGHUP"], { ONLY, KEEP, STRICT, ACCEPT = "" } = process.env, began = Number((process.env.BEGAN ??= Date.now())), LIMIT = 1500000;
@@ -69,7 +74,7 @@ async function one(name, binary, scratch) {
   const { chain, methods, ...first } = check(record), broken = {};
   const figures = { faults: of("fault").length - 2, skipped: of("skipped").length, unstaged: of("unstaged").length, violations: 0, answers_by_a_follower: record.calls.filter((e) => e.reply && e.node.startsWith("follower")).length };
   const add = (k, n) => (figures[k] = (figures[k] ?? 0) + n);
-  for (const { violations, counts, notes } of [first, standing(record, chain), returns(record, chain), ordering(record, chain), service(record, chain)]) {
+  for (const { violations, counts, notes } of [first, standing(record, chain), returns(record, chain), ordering(record, chain), service(record, chain), accounts(record, chain)]) {
     for (const [rule, all] of Object.entries(violations)) {
       const kinds = new Map(all.toReversed().map((v) => [v.replace(/ \(\w[\w-]*, during|, \d\d:.*|[0-9a-f]{64}|\d+/g, ""), v])); // the first of each kind, in each fault
       add("violations", all.length); add(`broke_${rule}`, all.length);

@@ -70,6 +70,7 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
   const counted = [[], [], [], []]; // heights at which a bundle counted object k up
   const contents = new Map(), cuts = new Map(), methods = new Set();
   const paid = new Map(calls.filter((e) => e.memo).map((e) => [e.memo, []])); // the command line's payments, by their memos
+  const keys = new Set(calls.map((e) => e.paysWithKey)); // and by their idempotency keys
   let top = 0;
   for (const e of calls.filter((e) => e.reply?.megablock)) {
     const { certificate, transcript, parts, batches = [] } = e.reply.megablock, h = num(e.reply.height), m = certified(certificate, h, e);
@@ -82,6 +83,7 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
     top = h;
     verified(e, () => {
       const raw = W.b64(transcript), bundles = W.readTranscript(raw), cut = W.readCut(batches.map(W.b64), m).map(W.readTransaction);
+      for (const { id, once, sender, signed, signature } of cut) if (once && keys.has(once.key) && W.signedBy(sender, signed, signature)) sent.set(id, { id, bytes: W.cat(signed, signature).toString("base64"), once: true });
       cuts.set(h, cut);
       expect(m.transcript === W.hex(raw.length ? W.H(raw) : W.ZERO), "proof", `the transcript of ${h} is not the manifest's`, e);
       parts.forEach((part, p) => {
@@ -97,16 +99,17 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
           expect(!settled.has(id), "once", `${id} is settled at ${settled.get(id)?.height} and at ${h}`);
           expect(sent.has(id) && !sent.get(id).invalid, "once", `${id} is in the chain, and is invalid or was never sent`);
           expect(!ordered || (ordered <= W.expiryOf(id) && W.expiryOf(id) < ordered + genesis.window), "once", `${id} is ordered at ${ordered}, outside its window`);
-          settled.set(id, { height: h, ordered: ordered ?? h, text: `${outcomeText(outcome)} ${h} ${apps[p] ?? ""} ${s.ordered} ${index}`, outputs, ordering: p === apps.length && !bundle ? outcome.code : undefined });
+          settled.set(id, { height: h, part: p, place: settled.size, ordered: ordered ?? h, text: `${outcomeText(outcome)} ${h} ${apps[p] ?? ""} ${s.ordered} ${index}`, outputs, ordering: p === apps.length && !bundle ? outcome.code : undefined });
           if (own && !outcome.code) { expect(!adopted.has(own.sender) || ![...charters.values()].some((c) => c.announced < h && c.validators.some(({ node_key: key, operator }) => key === own.sender && /[^0]/.test(operator))), "charter", `a validator that has its operator adopts again at ${h}`); adopted.add(own.sender); }
           if (own) return count("adoptions");
           if (!ran) return count("never_ran");
-          if (p === apps.length && !bundle && cut.some((tx) => tx.id === id && (!tx.legs[0][0] || /^(unauthorized|duplicate)$/.test(outcome.code)))) return count("ended_by_ordering"); // ordering.mjs judges these
+          if (p === apps.length && !bundle && cut.some((tx) => tx.id === id && (!tx.legs[0][0] || /^(unauthorized|duplicate)$/.test(outcome.code) || (tx.times && outcome.code === "untimely")))) return count("ended_by_ordering"); // ordering.mjs judges these
           const tx = W.readTransaction(W.b64(transactions[index])), { verdict, purses, outputs: said } = model.run(h, num(timeUnixMs), tx, rulesAt(bundle ? h : ordered), bundle ? h : ordered);
           expect(tx.id === id && transactions[index] === sent.get(id)?.bytes, "once", `${id} ran with other bytes than were sent`);
           expect(tx.genesis === genesisHash, "genesis", `${id} ran, and is signed for another genesis`);
           if (!outcome.code) tx.legs.forEach(([app, c]) => methods.add(`${app} ${W.readCall(c)[0]}`));
-          expect(tx.legs.length > 1 ? bundle : tx.legs[0][0] === apps[p], "atomic", `${id} is settled in the wrong part`);
+          const joined = tx.once && tx.legs.every(([app]) => app === apps[p]);
+          expect(tx.legs.length > 1 ? bundle || joined : tx.legs[0][0] === apps[p], "atomic", `${id} is settled in the wrong part`);
           expect(verdict === (outcome.code ? `${outcome.leg} ${outcome.code}` : "applied"), "model", `${id} at ${h}: ${outcomeText(outcome)}, but the model says ${verdict} for ${tx.legs.map(([a, c]) => `${a} ${W.readCall(c).join(" ")}`).join(", ")}`);
           if (bundle) expect(bundle.purses.map((x) => x.coins.join()).join(";") === purses.join(";"), "model", `${id}: the transcript's purses are not the model's`);
           expect(outputs === (outcome.code ? "" : said) && (!bundle || (bundle.outputs ?? "") === said), "outputs", `${id} at ${h} has the outputs ${outputs} ${bundle?.outputs ?? ""}, and the model says ${said}`);

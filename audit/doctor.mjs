@@ -1,4 +1,5 @@
 // Proves that the checker can fail: each lie is planted in a record, and must add a violation of the rule that it names.
+import { accounts } from "./accounts.mjs";
 import { check } from "./check.mjs";
 import { ordering } from "./ordering.mjs";
 import { returns } from "./returns.mjs";
@@ -132,6 +133,10 @@ const SPONSORS = "market: charges: sponsors, a party that has not sealed, and a 
 const COUNCIL = "market: council: a stranger votes, and then the operators one by one", STATUSES = "market: the command line's payment is rejected, and another is sent into a stall";
 const FLOOD = "market: shares: a flood on one application", READS = "market: shares: one host floods a node with dry runs";
 const SPLIT = "market: a split, and then a dissent that meets a new release", LAUNCH = "market: launch a network whose application does not answer";
+const HANG = "bank: keys: deadlines pass while the ledger hangs, and then the exchange", WAY_BACK = "bank: the way back: every validator in turn";
+const lastKeyed = (r, where) => [...r.chain.cuts.values()].flat().findLast((tx) => tx.once && r.chain.settled.has(tx.id) && where(r.chain.settled.get(tx.id)));
+const alter = (where, change) => (r) => { const k = r.calls.findLastIndex(where); change((r.calls[k] = structuredClone(r.calls[k]))); }; // also what has no `call`
+const withEntries = (e) => e.responses?.some((x) => x.entries), ownRead = (e) => e.method === "Query" && e.shown?.attestation && e.shown.reads[0].value;
 const RETURNS_LIES = [ // what, the rule, the fault, the change, and the judge if it is not returns.mjs
   ["a height commits over a dissent", "dissent", "equal: wrong results on a third", (r) => r.call((e) => e.reply?.ready, (e) => (e.reply.disagreements = [{ kind: "KIND_DISSENT", height: "7" }]))],
   ["a hung application holds up all", "isolation", "equal: pause an application everywhere", (r) => { const x = r.event((x) => x.without); r.chain.decided = new Map([...r.chain.decided].map(([h, t]) => [h, t > x.from + 500 ? t + 4000 : t])); }],
@@ -216,6 +221,23 @@ const RETURNS_LIES = [ // what, the rule, the fault, the change, and the judge i
   ["another chain's data passes for current", "first_height", LAUNCH, retold("launched", { states: ["STATE_CURRENT"] }), service],
   ["a history leaves payments out", "account_history", REFERENCES, (r) => r.call((e) => e.reply?.entries, (e) => e.reply.entries.splice(1, e.reply.entries.length - 2)), service],
   ["a history moves a payment", "account_history", REFERENCES, (r) => r.call((e) => e.reply?.entries, (e) => e.reply.entries[0].receipt.height--), service],
+  ["a key pays twice", "key", HANG, (r) => resettle(r, lastKeyed(r, (x) => x.ordering === "duplicate").id, { ordering: undefined, text: "STATUS_APPLIED" }), accounts],
+  ["a payment takes effect after its deadline", "key", HANG, (r) => resettle(r, lastKeyed(r, (x) => x.ordering === "untimely").id, { ordering: undefined, text: "STATUS_APPLIED" }), accounts],
+  ["ordering forgets a key", "key", WAY_BACK, verdict("duplicate", undefined, (tx) => !!tx.once), ordering],
+  ["an empty disk forgets a key", "key_fate", WAY_BACK, (r) => r.call((e) => e.reply?.keyUsed && r.calls.some((c) => c.call === "GetHistory" && c.request.idempotencyKey === e.request.idempotencyKey && c.reply?.entries?.[0].receipt.height <= Number(e.reply.height)), (e) => delete e.reply.keyUsed), accounts],
+  ["a key's history hides its payment", "key_fate", WAY_BACK, (r) => r.call((e) => e.request.idempotencyKey && e.reply?.entries && e.reply.done, (e) => delete e.reply.entries), accounts],
+  ["the command calls a key unpaid that has paid", "key_fate", WAY_BACK, (r) => r.call((e) => e.paysWithKey && e.exit === 0, (e) => (e.exit = 1)), accounts],
+  ["a watch leaves an entry out", "watch", WAY_BACK, alter(withEntries, (e) => e.responses.find((x) => x.entries).entries.pop()), accounts],
+  ["a watch passes over a height", "watch", WAY_BACK, alter((e) => withEntries(e) && e.responses.length > 1 && e.responses[0].entries, (e) => e.responses.shift()), accounts],
+  ["a row's proof is forged", "row", WAY_BACK, (r) => r.call((e) => e.request.prove && e.reply?.row, (e) => (e.reply.proof = flip(e.reply.proof, -1))), accounts],
+  ["a row is denied", "row", WAY_BACK, (r) => r.call((e) => e.request.prove && e.reply?.row, (e) => delete e.reply.row), accounts],
+  ["another manifest passes for a height", "heights", WAY_BACK, (r) => r.call((e) => e.call === "GetHeightProof" && e.reply, (e) => (e.reply.proof = flip(e.reply.proof, 20))), accounts],
+  ["a member reads a rival's record", "scope", WAY_BACK, alter((e) => e.method === "Query" && e.request.key && e.refusal?.code === "ERROR_CODE_OUT_OF_SCOPE", (e) => (e.shown = { height: 9 })), accounts],
+  ["a member gets a proof", "scope", WAY_BACK, alter(ownRead, (e) => (e.shown.reads[0].proof = "AA==")), accounts],
+  ["one validator attests a read", "attestation", WAY_BACK, alter(ownRead, (e) => (e.shown.attestation.signatures = e.shown.attestation.signatures.slice(0, 128))), accounts],
+  ["a member reads a false value", "attestation", WAY_BACK, alter(ownRead, (e) => (e.shown.reads[0].value = plusOne(e.shown.reads[0].value, 0))), accounts],
+  ["frozen money moves", "freeze", "bank: a provider is frozen, while a third is wiped", (r) => { const { frozen, heights: [from, to] } = r.event((x) => x.frozen);
+    r.call((e) => e.request.application === "exchange" && e.request.key === W.call(["account", frozen]).toString("base64") && e.reply?.height >= from && e.reply.height <= to, (e) => (e.reply.value = plusOne(e.reply.value, 2))); }, accounts],
 ];
 
 export function doctorReturns(network, record, chain, ran, log) {

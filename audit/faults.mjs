@@ -519,7 +519,7 @@ export const CROWD = { ...FIRST, // one validator has over two thirds, and nine 
   },
 };
 
-export async function audit({ sets, schedule, faults, configure, rate, commands, deadline, log, ...layout }) {
+export async function audit({ sets, schedule, faults, configure, rate, commands, more, deadline, log, ...layout }) {
   const events = [], note = (e) => events.push({ t: Date.now(), ...e });
   const net = await create(layout, { onDisk: (node, parts) => note({ disk: node.name, parts }), onOrphans: (node, n) => note({ orphans: n, of: node.name }), onExit: (node, status) => {
     if (node.stopping) return;
@@ -542,11 +542,11 @@ export async function audit({ sets, schedule, faults, configure, rate, commands,
     if (await until(60000, () => all.every(good))) return true;
     note({ unhealed: all.map((n) => `${n.name}: ${n.status?.phase} at ${n.status?.height} ${n.status?.detail ?? ""}`) });
   };
-  configure(all);
+  configure(all, load);
   for (const n of all) await n.save("new");
   all.forEach((n) => (n.rightKeys = n.keys));
   start(all);
-  const running = load.run(rate, commands);
+  const running = load.run(rate, commands, more);
   let well = await healed();
   for (const name of faults) {
     if (!well || Date.now() > deadline) { note({ skipped: name }); continue; }

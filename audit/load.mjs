@@ -281,7 +281,7 @@ export class Load {
       if (got.reply) this.fetched++; else await sleep(25);
     }
   }
-  async run(rate, commands) {
+  async run(rate, commands, more) {
     this.loops = [this.scribe(), ...this.nodes.map((n) => this.watch(n))];
     for (let tick = 1; !this.stopped; tick++, await sleep(20)) {
       const jobs = range(Math.round(rate / 50)).map(() => () => this.step(pick(this.sessions)));
@@ -289,6 +289,7 @@ export class Load {
       if (tick % 4 === 0) jobs.push(() => this.ask(this.any(), "GetAccount", { account: W.hex(this.account().pub) }));
       if (commands && tick % 40 === 0) jobs.push(() => this.shipped());
       if (tick % 10 === 0) for (const n of this.nodes.filter((n) => n.token)) jobs.push(() => this.stranger(n));
+      jobs.push(...(more?.(this, tick) ?? []));
       if (tick % 300 === 0) jobs.push(() => this.sweep());
       if (this.height > 2) for (const job of jobs) if (this.busy < 1000) { this.busy++; job().finally(() => this.busy--); }
     }

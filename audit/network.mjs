@@ -134,6 +134,11 @@ export class Node {
     this.token = token;
     fs.appendFileSync(`${this.home}/config.toml`, `\n[api.members.auditor]\nauditor = true\ntoken_hashes = ["${hex(H(token))}"]\n`);
   }
+  admit(token, account) { // as a member with that account in its scope
+    this.memberToken = token;
+    fs.appendFileSync(`${this.home}/config.toml`, `\n[api.members.bank]\naccounts = ["${account}"]\ntoken_hashes = ["${hex(H(token))}"]\n`);
+  }
+  as(token) { return Object.assign(Object.create(this), { token }); }
   upgrade(height) { fs.writeFileSync(`${this.home}/rules`, `${height}`); }
   rulesFrom(height) { edit(`${this.home}/config.toml`, (s) => `rules_from = ${height}\n${s}`); } // the same for the built-in applications
   lie(on) { if (on) fs.writeFileSync(`${this.home}/lie`, ""); else fs.rmSync(`${this.home}/lie`); }
@@ -197,7 +202,7 @@ async function freePorts(n, slot) { // below the ephemeral range, so that nothin
   const take = (port) => new Promise((done) => { const s = createServer().on("error", () => done(false)).listen(port, "127.0.0.1", () => done(s.unref())); });
   const free = async (port) => { const s = await take(port); return s && new Promise((done) => s.close(() => done(true))); };
   for (let tries = 0; tries < 50; tries++) {
-    const base = 11000 + 100 * (8 * Math.floor(Math.random() * 10) + slot);
+    const base = 11000 + 100 * (9 * Math.floor(Math.random() * 10) + slot);
     const claim = await take(base + n - 1); // The last port stays taken, so that no other audit chooses these before the nodes have started.
     if (claim && (await Promise.all(Array.from({ length: n - 1 }, (_, i) => free(base + i)))).every(Boolean)) return base;
     if (claim) claim.close();

@@ -4,16 +4,16 @@ import { verdicts } from "./check.mjs";
 import { printed } from "./returns.mjs";
 import * as W from "./wire.mjs";
 
-const num = (x) => Number(x ?? 0), PUBLIC = W.hex(W.ZERO), AMENDMENT_DELAY = 64;
-const RULE_OF = { unauthorized: "signers", duplicate: "reference" };
+const num = (x) => Number(x ?? 0), minute = (ms) => Math.floor(ms / 60000), PUBLIC = W.hex(W.ZERO), AMENDMENT_DELAY = 64;
+const RULE_OF = { unauthorized: "signers", duplicate: "reference", untimely: "key" };
 
 class Table {
-  rows = new Map(); spent = {}; votes = new Map(); passed = []; amendments = []; references = new Set(); height = 0;
+  rows = new Map(); spent = {}; votes = new Map(); passed = []; amendments = []; references = new Set(); keys = new Map(); height = 0;
   constructor(genesis, nodes) { Object.assign(this, { genesis, prices: { ...genesis.prices }, validators: genesis.validators.map((v) => ({ ...v, operator: nodes[v.name].operator })) }); }
   open(account, credit = 0, rate = 0) { this.rows.set(account, { credit, rate, quota: rate * this.genesis.window, lock: account }); }
   adopt() {
-    const { prices, window, founders } = this.genesis;
-    this.open(PUBLIC, 64 * window * prices.row, prices.public_rate);
+    const { prices, window, founders, format } = this.genesis, maxRows = format >= 4 ? 2 ** 24 : 128 * window;
+    this.open(PUBLIC, (maxRows / 2) * prices.row, prices.public_rate);
     for (const v of this.validators) this.open(v.node_key, 0, prices.founder_rate);
     for (const founder of founders) this.open(founder, prices.founder_credit, prices.founder_rate);
     for (const v of this.validators) if (this.genesis.format >= 3 && !this.rows.has(v.operator)) this.open(v.operator);
@@ -38,14 +38,18 @@ class Table {
     return legs.every(([app]) => spent[app] <= this.prices.public_rate * this.genesis.window) && (this.spent = spent);
   }
   // Returns the price if it was paid, and the code with which ordering ends the transaction, if any.
-  order(tx) {
-    const { byte, leg } = this.prices, { sender, legs, parties = [], reference } = tx, lockOf = (account) => this.rows.get(account)?.lockBefore ?? account;
+  order(tx, time) {
+    const { byte, leg } = this.prices, { sender, legs, parties = [], reference, times, once } = tx, lockOf = (account) => this.rows.get(account)?.lockBefore ?? account;
     if (parties.some((p) => p.lock !== lockOf(p.account)) || lockOf(sender) !== sender) {
       this.pay(PUBLIC, Math.min(this.rows.get(PUBLIC).quota, tx.signed.length * byte + leg));
       return { code: "unauthorized" };
     }
-    const governs = !legs[0][0] && this.validators.some((v) => v.node_key === sender || v.operator === sender), price = governs ? 0 : tx.signed.length * byte + legs.length ** 2 * leg;
+    const life = once ? minute(times[1]) + 11 + once.keep - minute(times[0]) : 0;
+    const governs = !legs[0][0] && this.validators.some((v) => v.node_key === sender || v.operator === sender), price = governs ? 0 : (tx.signed.length + life) * byte + legs.length ** 2 * leg;
     if (price && !this.pay(sender, price) && !this.publicPays(tx, price)) return { code: "unfunded" };
+    if (times && (time < times[0] || time > times[1])) return { price, code: "untimely" };
+    if (once && this.keys.has(`${sender} ${once.key}`)) return { price, code: "duplicate" }; // The audit gives a key only one deadline, so none is timely once it is forgotten.
+    if (once) this.keys.set(`${sender} ${once.key}`, tx.id);
     const used = `${parties[0]?.account ?? sender} ${reference}`;
     if (reference && this.references.has(used)) return { price, code: "duplicate" };
     if (reference) this.references.add(used);
@@ -81,7 +85,7 @@ class Table {
   }
 }
 
-export function ordering({ genesis, nodes, events, calls }, { settled, cuts, charters, top }) {
+export function ordering({ genesis, nodes, events, calls }, { settled, cuts, charters, manifests, top }) {
   const { result, expect, count } = verdicts(events), table = new Table(genesis, nodes), charges = new Map(), asked = new Map(), [first] = charters;
   for (const e of calls.filter((e) => e.call === "GetAccount" && e.reply)) asked.set(num(e.reply.height), [...(asked.get(num(e.reply.height)) ?? []), e]);
   for (let h = 1; h <= top; h++) {
@@ -93,12 +97,13 @@ export function ordering({ genesis, nodes, events, calls }, { settled, cuts, cha
       if (charges.has(tx.id) || h > expiry || expiry >= h + genesis.window) continue;
       charges.set(tx.id, 0);
       if (!(h >= first?.start) || (truth?.height === h && truth.ordering === "backlog")) continue; // Room is not modelled, and what finds none pays nothing.
-      const { price = 0, code } = table.order(tx), said = truth?.height === h ? truth.ordering : undefined, method = !tx.legs[0][0] && W.readCall(tx.legs[0][1])[0];
-      const rule = /vote|grant|set/.test(method) ? "council" : RULE_OF[code] ?? RULE_OF[said] ?? "charge";
+      const { price = 0, code } = table.order(tx, manifests.get(h).time), said = truth?.height === h ? truth.ordering : undefined, method = !tx.legs[0][0] && W.readCall(tx.legs[0][1])[0];
+      const rule = /vote|grant|set/.test(method) ? "council" : tx.once && [code, said].includes("duplicate") ? "key" : RULE_OF[code] ?? RULE_OF[said] ?? "charge";
       expect(method === "adopt" || code === said, rule, `ordering says ${said ?? "nothing"} of ${tx.id} at ${h}, and the model ${code ?? "nothing"}`);
       charges.set(tx.id, price); count(code ? `ordered_${code}` : "charges");
       if (tx.parties && !code) count("sponsored");
     }
+    for (const [key, id] of table.keys) if (settled.get(id)?.height === h && /^STATUS_(EXPIRED|REFUSED)/.test(settled.get(id).text)) table.keys.delete(key);
     for (const e of asked.get(h) ?? []) {
       const words = (row) => (row ? `credit ${num(row.credit)}, rate ${num(row.rate)} and quota ${num(row.quota)}` : "no row"), got = words(e.reply.row && e.reply), want = words(table.rows.get(e.request.account));
       expect(got === want, "charge", `${e.request.account} has ${got} at ${h}, and the model says ${want}`, e);

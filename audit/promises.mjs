@@ -117,6 +117,15 @@ export const PROMISES = {
   113: null,
   114: null,
   115: null,
+  199: ["of the attempts with one key at most one runs, and by its deadline", /^keys/, "keys_retried", "key"],
+  200: ["no node or command misstates what became of a key", /^keys/, "keys_with_status_0", "key_fate"],
+  201: ["a watch has just the accounts' histories", /^keys/, "entries_watched", "watch"],
+  202: ["a row, or its absence, is proven", /^the way back/, "rows_proven", "row"],
+  203: ["a member is shown nothing that is only a rival's", /^keys/, "rivals_refused", "scope"],
+  204: ["a member's reads are true, and attested by over a third", /^amendments/, "attestations", "attestation"],
+  205: ["a frozen asset does not move, through pools or otherwise", /is frozen/, "frozen_reads", "freeze", ["model", /barred/]],
+  206: ["a validator whose peers have pruned returns with the chain's state, rows and keys", /^the way back/, "ways_back", [EVERY, during("the way back")]],
+  207: ["a past height is proven under the newest certificate", /^amendments/, "heights_proven", "heights"],
 };
 export const brokenBy = (rule, text) => Object.keys(PROMISES).filter((p) => PROMISES[p]?.slice(3).some((r) => { const [name, pattern = ANY] = [r].flat(); return (name === rule || name === EVERY) && pattern.test(text); }));
 export const tried = (p, faults, counts) => faults.some((f) => PROMISES[p][1].test(f)) && counts[PROMISES[p][2]] > 0;

@@ -74,7 +74,7 @@ export function service({ genesis, events, calls }, { settled, decided, paid, cu
   }
 
   // A page of an account's history has the chain's receipts, and between its ends all that the account sent and that ran.
-  for (const e of calls.filter((e) => e.call === "GetHistory" && e.reply?.entries)) {
+  for (const e of calls.filter((e) => e.call === "GetHistory" && !e.request.idempotencyKey && e.reply?.entries)) {
     const entries = e.reply.entries.filter((x) => num(x.receipt.height) <= top), heights = entries.map((x) => num(x.receipt.height)), shown = new Set(entries.map((x) => x.id));
     const inside = ({ id, sender }) => sender === e.request.account && ran(id) && settled.get(id).height > heights[0] && settled.get(id).height < heights.at(-1);
     expect(shown.size === entries.length && entries.every(({ id, receipt }, i) => ran(id) && settled.get(id).height === heights[i] && settled.get(id).text.startsWith(receipt.outcome.status) && !(heights[i] < heights[i - 1])), "account_history", "a history has an entry that is not the chain's, or is out of order", e);

@@ -49,7 +49,7 @@ export function standing({ genesis, nodes, events, calls, cut, narrow, half }, {
     const h = num(e.reply?.height), code = e.error?.code?.replace("ERROR_CODE_", ""), s = e.call === "GetStatus" && e.reply;
 
     // Heights: never below what was asked for, what the session had been told, or what the same process had said.
-    if (e.reply && e.request.height) expect(h === e.request.height, "stale", `${e.call} at ${e.request.height} is answered at ${h}`, e);
+    if (e.reply && e.request.height && e.call !== "GetHeightProof") expect(h === e.request.height, "stale", `${e.call} at ${e.request.height} is answered at ${h}`, e);
     if (e.reply && e.request.minHeight) {
       expect(h >= Math.max(e.request.minHeight, toldBefore(e.session, e.t0)), e.call === "GetReceipts" ? "min_height" : "stale", `${e.call} is answered at ${h}, after ${e.request.minHeight} was seen`, e);
       count("reads_with_min_height");

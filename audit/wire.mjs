@@ -67,10 +67,11 @@ export function genesisHash(g) { // of a genesis as `testnet` writes it: whole m
     ...(g.prices ? ["byte", "leg", "growth", "row", "public_rate", "founder_rows", "founder_rate", "founder_credit"].map((name) => uint(g.prices[name])) : []));
   return hex(g.format ? H("G", 0, uint(g.format), inner, list(g.validators, (v) => (v.operator ? unhex(v.operator) : ZERO))) : inner);
 }
-// With `party`, all legs act for that account, whose policy is the one `key`.
-export function sign(from, genesisHash, expiry, legs, memo = "", { party, key = party, reference } = {}) {
+// With `party`, all legs act for that account, whose policy is the one `key`. `once` is an idempotency key, and needs `times`.
+export function sign(from, genesisHash, expiry, legs, memo = "", { party, key = party, reference, times, once } = {}) {
   const signed = cat("T", from.pub, crypto.randomBytes(8), u64be(expiry), unhex(genesisHash), uint(legs.length),
-    ...legs.map(([app, ...c]) => cat(bytes(app), bytes(call(c)))), bytes(memo), party ? cat(1, 1, party.pub, 1, 1, key.pub, Buffer.alloc(legs.length)) : NONE, reference ? cat(2, uint(reference)) : NONE);
+    ...legs.map(([app, ...c]) => cat(bytes(app), bytes(call(c)))), bytes(memo), party ? cat(1, 1, party.pub, 1, 1, key.pub, Buffer.alloc(legs.length)) : NONE, reference ? cat(2, uint(reference)) : NONE,
+    times ? cat(3, ...times.map(uint)) : NONE, once ? cat(6, bytes(once), 0) : NONE);
   return cat(signed, party ? cat(0x80, 0, 0, crypto.sign(null, cat("P", party.pub, H(signed)), key.key)) : NONE, crypto.sign(null, signed, from.key));
 }
 export function readTransaction(b) {
@@ -79,10 +80,10 @@ export function readTransaction(b) {
   const expiry = r.take(8), genesis = r.hash(), legs = r.list(() => [r.text(), r.bytes()]);
   const memo = r.bytes(), section = (tag, read) => (b.length - r.i > 64 && b[r.i] === tag ? (r.u8(), read()) : undefined); // only those that `sign` writes
   const parties = section(1, () => r.list(() => ({ account: r.hash(), lock: r.tag("\x01").tag("\x01").hash() }))), actors = parties && legs.map(() => parties[r.u8()].account);
-  const reference = section(2, () => r.uint()), signed = b.subarray(0, r.i);
+  const reference = section(2, () => r.uint()), times = section(3, () => [r.uint(), r.uint()]), once = section(6, () => ({ key: r.text(), keep: r.uint() })), signed = b.subarray(0, r.i);
   section(0x80, () => r.take(66 * parties.length));
   const signature = r.take(64);
-  return r.end({ id: hex(expiry) + hex(H(signed)).slice(0, 48), sender, genesis, legs, memo, parties, actors, reference, signed, signature });
+  return r.end({ id: hex(expiry) + hex(H(signed)).slice(0, 48), sender, genesis, legs, memo, parties, actors, reference, times, once, signed, signature });
 }
 export const expiryOf = (id) => parseInt(id.slice(0, 16), 16);
 export const lapse = (genesisHash, ids) => cat("L", unhex(genesisHash), uint(ids.length), ...ids.map((id) => bytes(unhex(id))));
@@ -91,6 +92,7 @@ export function fold(hashes) {
   while (hashes.length > 1) hashes = hashes.flatMap((h, i, a) => (i % 2 ? [] : [a[i + 1] ? H(1, h, a[i + 1]) : h]));
   return hashes[0] ?? ZERO;
 }
+const readPath = (r) => r.list(() => [r.u8(), r.take(32)]), climb = (leaf, path) => path.reduce((h, [left, s]) => (left ? H(1, s, h) : H(1, h, s)), leaf);
 export const STATUS = ["STATUS_APPLIED", "STATUS_REJECTED", "STATUS_REFUSED", "STATUS_EXPIRED"];
 function readOutcome(r) {
   const status = r.u8();
@@ -122,8 +124,8 @@ export function readResults(b) {
 }
 export function readReceipt(b) {
   const r = new Reader(b), x = { ...readResult(r), height: r.uint(), part: r.u8(), ordered: r.uint(), index: r.uint() };
-  const path = r.list(() => [r.u8(), r.take(32)]);
-  return r.end({ ...x, outputsHash: path[0]?.[1].equals(ZERO) ? hex(path[1][1]) : "", root: hex(path.reduce((h, [left, s]) => (left ? H(1, s, h) : H(1, h, s)), leaf(x.ordered, x.index, x))) });
+  const path = readPath(r);
+  return r.end({ ...x, outputsHash: path[0]?.[1].equals(ZERO) ? hex(path[1][1]) : "", root: hex(climb(leaf(x.ordered, x.index, x), path)) });
 }
 export function readTranscript(b) {
   if (!b.length) return [];
@@ -144,6 +146,34 @@ export function readCut(batches, manifest) {
   return all.flatMap((b) => b.transactions);
 }
 export const nodeRoot = (headHash, charterHash) => hex(H("N", unhex(headHash), unhex(charterHash)));
+export function checkPart(proof, name, root) { // Returns the value of that part of the head.
+  const r = new Reader(proof), said = r.text(), value = r.bytes(), head = climb(H(0, proof.subarray(0, r.i)), readPath(r));
+  need(said === name && nodeRoot(hex(head), r.end(r.hash())) === root, `the part "${name}" does not lead to the node's root`);
+  return value;
+}
+export function readRow(b) { // as far as its references
+  const r = new Reader(b);
+  return { slot: r.uint(), account: r.hash(), lock: r.hash(), credit: r.uint(), rate: r.uint(), quota: r.uint(), asOf: r.uint() };
+}
+export function checkRow(proof, account, root) { // Returns the account's row, if it has one.
+  const r = new Reader(proof), rows = checkPart(r.bytes(), "rows", root), siblings = r.list(() => r.take(32)), marks = r.list(() => r.take(40)), place = H(unhex(account)), shown = [];
+  while (r.more) shown.push(r.bytes());
+  const tree = siblings.reduceRight((h, s, i) => ((place[i >> 3] >> (7 - (i & 7))) & 1 ? H(1, s, h) : H(1, h, s)), marks.length ? H("Q", ...marks) : ZERO);
+  need(tree.equals(rows.subarray(0, 32)), "a page does not lead to the root of the rows");
+  need(`${marks.filter((m) => m.subarray(0, 8).equals(place.subarray(0, 8))).map((m) => hex(m.subarray(8)))}` === `${shown.map((row) => hex(H(row)))}`, "the rows are not those of the marks");
+  return shown.map(readRow).find((row) => row.account === account);
+}
+export const heightLeaf = ({ height, headerTime, hash }) => H("Y", uint(height), uint(headerTime), hash);
+export function readHeights(b) {
+  const r = new Reader(b), first = r.uint(), count = r.uint(), peaks = [];
+  while (r.more) peaks.push(r.take(32));
+  return { first, count, root: hex(peaks.reduceRight((right, left) => H(1, left, right))) };
+}
+export function readHeightProof(b) {
+  const r = new Reader(b), leaf = heightLeaf({ height: r.uint(), headerTime: r.uint(), hash: r.take(32) });
+  return { leaf, root: hex(climb(leaf, readPath(r))), part: r.bytes(), anchor: b.subarray(r.i) };
+}
+export const attestation = (genesisHash, ofRow, root, facts) => cat("W", unhex(genesisHash), ofRow, unhex(root), uint(facts.length), ...facts.map(([key, val]) => cat(H(key), val.length ? H(val) : ZERO)));
 export function readLink(b) { // as far as the applications' rules
   const r = new Reader(b), certificate = r.bytes(), head = r.hash(), hash = hex(H(b.subarray(r.i))), previous = r.tag("A").hash(), start = r.uint();
   r.uint(); r.hash(); r.uint(); r.u8();
@@ -234,7 +264,7 @@ export function readCertificate(b, validatorsAt, genesisHash) {
   }
   const power = (vs) => [...vs].reduce((n, v) => n + v.power, 0);
   need(3 * power(signers.keys()) > 2 * power(roster), "precommits of no more than two thirds");
-  return { ...manifest, block: hex(block), parent: hex(proto(h[5][0])[1]?.[0] ?? NONE), headerTime: ms(proto(h[4][0])), signers };
+  return { ...manifest, hash: H(raw), block: hex(block), parent: hex(proto(h[5][0])[1]?.[0] ?? NONE), headerTime: ms(proto(h[4][0])), signers };
 }
 
 // The trie of "State proofs". Its `chunks` are zero "in a small subtree", and no document says how small: these states have been small enough.
