@@ -40,6 +40,10 @@ func TestKeysThatOwnNothingCannotFillAValidatorsMemory(t *testing.T) {
 				}
 			})
 			v := n.Nodes[0]
+			if HasRaceDetector() {
+				// This is the kit's own percentage, but drops its ballast. The detector would multiply the garbage which that lets gather.
+				v.Env = []string{"GOGC=200"}
+			}
 			Start(v)
 			AwaitReady(v)
 			before := v.ResidentBytesOf("auction")

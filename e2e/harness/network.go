@@ -61,7 +61,8 @@ type Node struct {
 	Home    config.Home
 	Raw     apiv1connect.NodeServiceClient // believes whatever the node says
 	Process *Process
-	Program string // empty for [Megablock]
+	Program string   // empty for [Megablock]
+	Env     []string // added to the environment of the node and its applications
 }
 
 // NewNetwork lays out one node for each power, and starts none.
@@ -239,7 +240,7 @@ func Start(nodes ...*Node) {
 
 func launch(nodes ...*Node) {
 	for _, v := range nodes {
-		v.Process = spawn(v.T, cmp.Or(v.Program, Megablock()), v.Home.Path("node.log"), nil, "start", "--home", string(v.Home))
+		v.Process = spawn(v.T, cmp.Or(v.Program, Megablock()), v.Home.Path("node.log"), v.Env, "start", "--home", string(v.Home))
 		v.T.Cleanup(func() {
 			if v.T.Failed() {
 				v.T.Logf("background: %s: %v", v.Name, v.Status())
