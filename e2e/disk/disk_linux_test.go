@@ -105,6 +105,8 @@ func TestADiskThatHistoryHasFilledIsMendedByALowerRetention(t *testing.T) {
 	leaveFree(t, v.DataDir(), room/2-8<<20)
 	Await(t, "a full disk", ends)
 	WantText(t, v.Logs(), "no space left on device", "lower history.retention")
+	// A node that stops gives back what Pebble had reserved. If that lifts the disk above the reserve, the next start rightly goes on.
+	leaveFree(t, v.DataDir(), room/2-8<<20)
 
 	// A service manager starts it again and again before the operator comes.
 	full := v.DataMiB()
