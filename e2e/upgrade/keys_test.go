@@ -62,8 +62,10 @@ func TestTheStatusOfAValidatorWithRetiredKeysSaysSo(t *testing.T) {
 	before := len(ReadFile(t, log))
 	Start(v)
 	cause, status := regexp.MustCompile(`keys? [^.;]*(retired|replaced|refused)|(retired|replaced|refuse)[^.;]* keys?`), ""
+	// Only a connection of its own tells it who refuses. One that it has accepted ends before the peer has shown a key.
+	refusal := regexp.MustCompile(`cannot keep a connection.*bad certificate`)
 	Await(t, "the peer to refuse the old keys", func() bool {
-		refused := strings.Contains(ReadFile(t, log)[before:], "bad certificate")
+		refused := refusal.MatchString(ReadFile(t, log)[before:])
 		status = v.Status().GetDetail()
 		return cause.MatchString(status) || refused && strings.Contains(status, "cut off")
 	})
