@@ -14,53 +14,101 @@ import (
 	"tidewater.example/megablock/internal/consensus/signer"
 )
 
-// The first validators move to spares, and the chain goes on. Their first machines then start together, and hear the last validator late.
+// failOver moves the first validators to spares, on which the chain goes on. It then stops those, and returns the first machines.
+func (a *arena) failOver(movers int) (firsts []*seat) {
+	all := []int{0, 1, 2, 3}[:len(a.seats)]
+	firsts, last := slices.Clone(a.seats[:movers]), a.seats[len(all)-1]
+	a.start(all...)
+	must.Get(last.Await(a.t.Context(), 5))
+	a.stop(all[:movers]...)
+	time.Sleep(time.Second)
+	for i := range movers {
+		spare := &seat{fs: vfs.NewMem(), chain: &fakeChain{self: i}}
+		check(a.t, errors.Join(signer.Recover(spare.fs, "signer", nil), signer.Void(spare.fs, "signer", last.Newest())))
+		a.moveTo(i, spare)
+	}
+	if !a.decidesWithin(time.Minute, 30, all...) || len(a.twice) > 0 {
+		a.t.Fatalf("the script has failed: %s, %v", a.seats[0].Status().Reason, a.twice)
+	}
+	a.stop(all[:movers]...)
+	return firsts
+}
+
+// checkWait fails if a first machine votes in the time before the rest come back, or after that.
+func (a *arena) checkWait(firsts []*seat, away time.Duration, comeBack func()) {
+	votes := func() bool { return slices.ContainsFunc(firsts, func(s *seat) bool { return s.Status().Voting }) }
+	early := a.within(away, votes)
+	comeBack()
+	if late := a.within(2*witnessPatience, votes); early || late || len(a.twice) > 0 {
+		a.t.Errorf("they vote before they have heard the rest (%t) or after (%t), and have signed %d times again", early, late, len(a.twice))
+	}
+}
+
+// The first machines start together, and hear the last validator late.
 func TestValidatorsThatFailBackTogetherWaitForTheRest(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		powers []int64
 		movers int
 		liar   bool // the validator after them, which they hear at once
+		unused bool // the second one's first machine has never run
 	}{
-		"two are a quorum":            {powers: []int64{35, 35, 30}, movers: 2},
-		"three of four":               {powers: []int64{1, 1, 1, 1}, movers: 3},
-		"one of them is a quorum":     {powers: []int64{70, 20, 10}, movers: 2},
-		"two and a liar are a quorum": {powers: []int64{1, 1, 1, 1}, movers: 2, liar: true},
+		"two are a quorum":                     {powers: []int64{35, 35, 30}, movers: 2},
+		"three of four":                        {powers: []int64{1, 1, 1, 1}, movers: 3},
+		"one of them is a quorum":              {powers: []int64{70, 20, 10}, movers: 2},
+		"two and a liar are a quorum":          {powers: []int64{1, 1, 1, 1}, movers: 2, liar: true},
+		"one has never signed":                 {powers: []int64{35, 35, 30}, movers: 2, unused: true},
+		"a quorum key's peer has never signed": {powers: []int64{70, 20, 10}, movers: 2, unused: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inArena(t, 0, c.powers, func(t *testing.T, a *arena) {
 				a.useFormat(genesis.Format4)
-				all, firsts := []int{0, 1, 2, 3}[:len(c.powers)], slices.Clone(a.seats[:c.movers])
-				movers, far := all[:c.movers], len(all)-1
-				a.start(all...)
-				must.Get(a.seats[far].Await(t.Context(), 5))
-				a.stop(movers...)
-				time.Sleep(time.Second)
-				for _, i := range movers {
-					spare := &seat{fs: vfs.NewMem(), chain: &fakeChain{self: i}}
-					check(t, errors.Join(signer.Recover(spare.fs, "signer", nil), signer.Void(spare.fs, "signer", a.seats[far].Newest())))
-					a.moveTo(i, spare)
-				}
-				if !a.decidesWithin(time.Minute, 30, all...) || len(a.twice) > 0 {
-					t.Fatalf("the script has failed: %s, %v", a.seats[0].Status().Reason, a.twice)
-				}
-
-				a.stop(movers...)
+				firsts, far := a.failOver(c.movers), len(c.powers)-1
 				a.setCut(func(from, _ int) bool { return from == far })
 				if c.liar {
 					a.stop(c.movers)
 					a.traitor(c.movers)
 				}
+				if c.unused {
+					firsts[1] = unusedSeat(t, 1)
+				}
 				for i, first := range firsts {
 					a.moveTo(i, first)
 				}
-				votes := func() bool { return slices.ContainsFunc(firsts, func(s *seat) bool { return s.Status().Voting }) }
-				early := a.within(witnessPatience-time.Second, votes)
-				time.Sleep(500 * time.Millisecond) // in which any that vote would sign
-				a.setCut(nil)
-				if late := a.within(2*witnessPatience, votes); early || late || len(a.twice) > 0 {
-					t.Errorf("they vote before they have heard the rest (%t) or after (%t), and have signed %d times again", early, late, len(a.twice))
-				}
+				a.checkWait(firsts, witnessPatience-500*time.Millisecond, func() { a.setCut(nil) })
+			})
+		})
+	}
+}
+
+// The first machine that is a quorum by itself has been alone for long when the second starts.
+func TestTheWaitForTheRestBeginsWithTheAnswerOfOneThatIsStarting(t *testing.T) {
+	t.Parallel()
+	const last = 2
+	for name, c := range map[string]struct {
+		stoppedAtFirst, stoppedThen bool // or else the last validator is silent
+		away                        time.Duration
+	}{
+		"silent":               {false, false, witnessPatience - 500*time.Millisecond},
+		"stopped":              {true, true, stoppedPatience / 2},
+		"stopped, then silent": {true, false, witnessPatience - 500*time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inArena(t, 0, []int64{70, 20, 10}, func(t *testing.T, a *arena) {
+				a.useFormat(genesis.Format4)
+				firsts := a.failOver(2)
+				hide := func(stopped bool) { a.setCut(func(from, _ int) bool { return !stopped && from == last }) }
+				a.stop(last)
+				hide(c.stoppedAtFirst)
+				a.moveTo(0, firsts[0])
+				time.Sleep(2 * witnessPatience)
+				hide(c.stoppedThen)
+				a.moveTo(1, firsts[1])
+				a.checkWait(firsts, c.away, func() {
+					a.setCut(nil)
+					time.Sleep(4 * repairTick) // Its machine is up, and its port still closed.
+					a.start(last)
+				})
 			})
 		})
 	}

@@ -50,5 +50,15 @@ First machines that have never signed do not wait, or every launch beside an abs
 With real processes nothing was signed twice when the rest were paused for 0.5 s or for 10 s. With the rest stopped, the chain still forked.
 
 **A second reader's finds,** by reading only. A key with over two thirds begins its wait at its own start, and remembers that its peers were stopped. So at powers of 70, 20 and 10, the first can fork as soon as a failed-back second starts, although the third answers a moment later.
-The wait should begin at the first answer that says `Starting`. At 35, 35 and 30, one first machine that has never signed ends the wait of both. Neither is mended, and no test shows them.
+At 35, 35 and 30, one first machine that has never signed ends the wait of both.
 The three restart tests kept their limits, but their rig now shows a stopped seat as a closed port, so they no longer demand progress beside a silent machine.
+
+### Those holes, and a third
+
+Tests showed both, and they are closed.
+
+- **Each peer's wait begins with its own first answer.** One wait from the first answer of anybody that is starting would not do, since a liar or a wiped peer could use it up.
+- **A machine that has never signed says that it is starting too,** and that it has never signed. Only two of those count each other at once, so a launch still waits for nothing.
+- **The ports must stay closed for the whole second.** The new test found this one. A silent machine that comes back has a closed port until its node listens, and one tick of that ended the wait.
+
+`TestTheWaitForTheRestBeginsWithTheAnswerOfOneThatIsStarting` fails in all three cases without the mends, and in two with only the first. `TestValidatorsThatFailBackTogetherWaitForTheRest` fails in its two new cases.

@@ -79,6 +79,7 @@ func FuzzAnswer(f *testing.F) {
 		Doubts:       true,
 		Forgot:       true,
 		Starting:     true,
+		Unused:       true,
 		Proposal:     proposal,
 		Witnessed:    &vote,
 		Stints:       []Stint{{Number: 5}},
