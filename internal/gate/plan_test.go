@@ -116,6 +116,15 @@ func TestTheCommandLineChoosesJobs(t *testing.T) {
 	}
 }
 
+func TestAFileThatRaceBuildsLeaveOutHasNoRunsThere(t *testing.T) {
+	packages, tests, err := sample(t, "// Why.\n//go:build !race\n\n"+sampleTests)
+	must.Do(err)
+	p := planner{changed: func(...string) bool { return false }}
+	if chosen := testJobs(must.Get(choose(p.plan(packages, tests), []string{"full"}))); strings.Contains(chosen, "-race") {
+		t.Errorf("it chooses %s", chosen)
+	}
+}
+
 func TestMistakesAreRefused(t *testing.T) {
 	for _, words := range []string{"TestMisspelt", "lint ./p", "./m long"} {
 		if _, err := choose(sampleJobs(t), strings.Fields(words)); err == nil {

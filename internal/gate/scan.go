@@ -84,11 +84,20 @@ func scan(packages []*goPackage) ([]*test, error) {
 				if err := cmp.Or(t.obey(shared...), t.obey(function.Doc)); err != nil {
 					return nil, fmt.Errorf("%s: %s: %w", t.file, t.name, err)
 				}
+				if isLeftOutOfRaceBuilds(sources[p][name]) {
+					t.race = []string{"never"}
+				}
 				tests = append(tests, t)
 			}
 		}
 	}
 	return tests, nil
+}
+
+func isLeftOutOfRaceBuilds(file *ast.File) bool {
+	return slices.ContainsFunc(file.Comments, func(group *ast.CommentGroup) bool {
+		return slices.ContainsFunc(group.List, func(c *ast.Comment) bool { return c.Text == "//go:build !race" })
+	})
 }
 
 // parseTestCode returns a package's test files by name, and its other files too if it is a library for tests.
