@@ -25,6 +25,8 @@ const (
 	timeout = "60m"
 	// defaultCores is the threads of a test that computes, and the cores of a quiet one.
 	defaultCores = 4
+	// racingNetworkCores is what a network takes under the race detector. Without it, one takes under a core.
+	racingNetworkCores = 3
 	// shortPackages is how many packages go test -short runs at once.
 	shortPackages = 8
 )
@@ -230,6 +232,9 @@ func (p *planner) run(t *test, flags string, race bool) *job {
 	if strings.HasPrefix(t.pkg.Dir, "e2e/") {
 		program, link := p.binary(".", "cmd/megablock", false, race)
 		j.after, j.env = append(j.after, link), append(j.env, prebuiltVariable+"="+program)
+		if race && t.class == clock {
+			j.places = max(j.places, racingNetworkCores)
+		}
 	}
 	return p.add(j)
 }
