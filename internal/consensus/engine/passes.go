@@ -39,11 +39,12 @@ func (in *inbox) addPass(validator int, pass wire.Pass) {
 // isVacant reports whether the holder of a place in a height's line has been passed. From here on the caller holds the lock.
 func (in *inbox) isVacant(place wire.Turn) bool {
 	shelf := in.shelves[place.Height]
-	if shelf == nil || len(shelf.passes) == 0 {
+	if shelf == nil || len(shelf.passes)+len(shelf.replaced) == 0 {
 		return false
 	}
-	p := shelf.passes[in.proposers.pass(place)]
-	return p != nil && p.enough
+	pass := in.proposers.pass(place)
+	p := shelf.passes[pass]
+	return p != nil && p.enough || pass.Lap == 0 && shelf.replaced[pass.Proposer]
 }
 
 // nextHeld returns a place, or if that is vacant and brisk, the next that is not.
@@ -80,7 +81,7 @@ func (in *inbox) isSkipped(turn wire.Turn) bool {
 func (in *inbox) succeed(place wire.Turn) {
 	if above := place.Height + 1; place.Round > 0 && in.proposers.stays(place, above) {
 		for _, failed := range in.proposers.line(place.Height, min(place.Round, roundReach)) {
-			in.shelf(above).passes[wire.Pass{Height: above, Proposer: failed}] = &passes{enough: true}
+			in.shelf(above).replaced[failed] = true
 		}
 	}
 }
@@ -90,6 +91,16 @@ func (in *inbox) follow(height format.Height, builder int) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.succeed(wire.Turn{Height: height, Round: slices.Index(in.proposers.line(height, roundReach), builder)})
+}
+
+// reinstate takes back what [inbox.succeed] has done for the rounds of a decided height that has used up its line, so that its builder goes on.
+// The last in line may be down. The next height would then use up its line as well, and so on to the end of the term.
+func (in *inbox) reinstate(decided wire.Turn, builder int) {
+	if decided.Round < in.at(decided.Height).order.Len() {
+		return
+	}
+	in.read(decided.Height+1, func(s *shelf) { clear(s.replaced) })
+	in.follow(decided.Height, builder)
 }
 
 // placeOf returns the place whose holder proposes in a turn, as things stand.

@@ -23,6 +23,7 @@ type shelf struct {
 	proposals  map[int]*proposal    // by round: the first to come, and in round 0 the one that the session has picked
 	firsts     []*proposal          // all those of round 0
 	passes     map[wire.Pass]*passes
+	replaced   map[int]bool // the validators that count as passed by what has happened at the height below
 	firstPolka time.Time    // when round 0 got its polka, or zero
 	below      *format.Hash // the header of the decided block below, once there is one
 	count      *count       // nil until a block is verified
@@ -37,7 +38,7 @@ func newShelf(r *roster) *shelf {
 	}
 	return &shelf{
 		roster: r, pushes: make([]int, r.size()), voters: make([]Voter, r.size()), votes: tendermint.NewVotes(powers, r.quorum),
-		early: make([][]signer.Statement, r.size()), proposals: map[int]*proposal{}, passes: map[wire.Pass]*passes{},
+		early: make([][]signer.Statement, r.size()), proposals: map[int]*proposal{}, passes: map[wire.Pass]*passes{}, replaced: map[int]bool{},
 	}
 }
 
