@@ -28,7 +28,8 @@ type peers struct {
 	engine       Engine      // may be nil
 	order        []mesh.Peer // the other validators, in the order in which this node prefers them
 	followerKeys func() []string
-	relayed      bool // see [Config.Relayed]
+	relayed      bool        // see [Config.Relayed]
+	busy         func() bool // see [Config.Busy]
 	record       *blame.Record
 	metrics      *metrics
 	strain       strain
@@ -60,7 +61,7 @@ func newPeers(config Config, metrics *metrics) *peers {
 		linger: func(call func(context.Context)) { go call(context.Background()) },
 		order:  order, followerKeys: config.Followers, pullers: map[format.Part]*puller{},
 		oldest: map[mesh.Peer]format.Height{}, signed: map[mesh.Peer]format.Height{}, supplied: map[mesh.Peer]time.Time{}, surveyed: map[mesh.Peer]time.Time{},
-		open: map[*time.Time]mesh.Peer{}, relayed: config.Relayed,
+		open: map[*time.Time]mesh.Peer{}, relayed: config.Relayed, busy: config.Busy,
 	}
 }
 

@@ -70,6 +70,7 @@ type peer struct {
 	paidAt        time.Time     // when the least share of its serving rate will have paid for its replies
 	lateAt        time.Time     // when one last ended that was not prompt
 	blamedAt      time.Time
+	servedAt      time.Time
 	failedAt      time.Time     // when the last did, unless it was served
 	serving       format.Height // that of the last, plus one, if it was served
 
@@ -148,6 +149,9 @@ func (p *peer) load(piece *Piece) int {
 	if p.serving == 0 && !p.Answers { // Each new peer costs a connection, and may be silent.
 		load++
 	}
+	if len(piece.open) > 0 && p.servedAt.Before(piece.open[0].sent) { // It may have fallen silent together with the holder.
+		load += 2 * lateCalls
+	}
 	if p.suspect || p.serving == 0 && (p.Newest < piece.Height || len(piece.open) > 0) {
 		load += 2 * mesh.MaxSyncCalls
 	}
@@ -168,7 +172,7 @@ func (p *peer) end(now time.Time, c *Call, outcome Outcome, bytes int) {
 		p.failedAt, p.serving = now, 0
 		return
 	}
-	p.failedAt, p.serving = time.Time{}, c.Piece.Height+1
+	p.failedAt, p.servedAt, p.serving = time.Time{}, now, c.Piece.Height+1
 	p.replies++
 	took := max(now.Sub(c.sent), 1)
 	if p.runnerUp = min(took, cmp.Or(p.runnerUp, took)); took <= p.quickest || p.quickestAt.Add(memory).Before(now) {

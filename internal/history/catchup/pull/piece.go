@@ -40,6 +40,8 @@ type Piece struct {
 	// Bulk marks one of very many, which should fill the link and waste none of it. It is overdue only after twice the usual time
 	// for its Kind, and a peer that is sending one in good time may be asked for the next.
 	Bulk bool
+	// Starved says that the node is short of CPU and a vote may wait for the piece. Slow replies are then not taken for a full link.
+	Starved bool
 
 	search
 }
