@@ -331,6 +331,32 @@ func TestTheVoteOfAnAbsentValidatorIsNotWaitedFor(t *testing.T) {
 	})
 }
 
+// Validator 3 could still complete a polka in the first round of height 2, but no key that has come so far at height 1 would precommit its block.
+func TestNoPrevoteIsWaitedForInARoundThatTheKeyHasGivenUp(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		const last = signer.SpendingRound + 1
+		for round := range last {
+			s.failRound(round)
+		}
+		x := s.propose(last)
+		s.vote(last, signer.Prevote, x.Block, 1, 2, 3)
+		s.vote(last, signer.Precommit, x.Block, 1, 2, 3)
+		s.pass(linkPoll)
+		s.expect(t, last, signer.Precommit, x.Block)
+
+		first := signer.Position{Height: 2, Step: signer.Prevote}
+		for _, validator := range []int{1, 2} {
+			s.deliver(validator, wire.VoteTopic, s.votes(first, x.Block)[validator].Append(nil))
+		}
+		for (<-s.said).Position != first {
+		}
+		prevoted := time.Now()
+		if next := <-s.said; next.Step != signer.Precommit || time.Since(prevoted) > votePoll {
+			t.Errorf("it said %v, %v after its prevote", next.Position, time.Since(prevoted))
+		}
+	})
+}
+
 // Passes cost no signature, so a validator can send them for any turn, and without end.
 func TestAFloodOfPassesKeepsLittle(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
