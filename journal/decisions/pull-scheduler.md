@@ -71,3 +71,33 @@ That test then failed in 2 of 100 runs, with 1.1 and 1.2 s: three or four holder
 A copy that came sooner also came too soon to show a stall, so the blame for one now goes by the same patience.
 
 More spares at the start had been tried on a model, and left the worst case at 4.4 s: whatever their number, all can go to silent peers.
+
+## A silent third, beside a starved machine
+
+That mend failed on [the next 100 machines](../runs/heights-in-flight-on-100-machines.md), where withholding had a p99 of 14,300 ms. The quorum needed a validator whose host took two thirds of its time.
+It lacked 14 heights after a freeze of 2 s, and its replay then stood idle for 3.1 and 2.7 s at two of them. The chain stopped for 9 s, and lost 3 s more in the rounds after.
+
+The rule above takes slow replies for a full link, and a starved machine reads every reply late. So its one spare copy again kept its place for 4 s. The copy also went to whoever had been late least recently, which favours the peers that have not been asked since they fell silent.
+The logs do not show the scheduler's calls, so this is an inference. The second gap ended when the feed's head start did, as if the lanes had brought that height, and the scene below has waits of the same length.
+
+1. **A copy goes first to a peer that has served since the holder was asked.**
+2. **On a validator that is short of CPU, a spare gives up its place once it is overdue,** and a slow request does not make new heights wait for the lanes. The node knows that from its steps and its signature checks.
+
+`TestAStarvedValidatorIsNotHeldUpByASilentThird` stages it. The table gives how long the replay waited in all for 26 heights: the median and the worst of 100 draws of the faulty, or of 40 in the last row.
+
+| Seconds | Replies are read up to 255 ms late; a third is silent | It answers half | Up to 765 ms late; silent | It answers half |
+|---|---|---|---|---|
+| Before | 0.37, 4.4 | 0.41, 13.4 | 3.0, 9.5 | 1.6, 10.6 |
+| The first change alone | 0.35, 0.8 | 0.37, 4.7 | 2.2, 7.8 | 1.6, 13.9 |
+| Both | 0.39, 0.6 | 0.31, 0.7 | 1.2, 3.1 | 1.0, 2.7 |
+
+With no faulty peer the last two columns are 0.6, 0.8. The following were tried on top of the first change, and the figures are those of the third column, with 40 draws.
+
+- **Never to wait for the lanes,** which we first suspected, changed nothing by itself: 2.1, 7.5. The heights that it delays are fetched while the executor is still below them. We kept it for a starved node, since at the tip nothing would hide it.
+- **A spare of its own for the lowest piece** gave 1.7, 6.8, and **freeing a spare's place once a later call is served** gave 1.5, 5.2.
+- **Keeping the rule that an older search holds its place for longer** gave 1.6, 7.5, since the pieces grow old while they queue for that one place.
+- **Not doubling the patience for the first two further holders** gave 1.8, 5.9, presumably because copies of pieces that were only slow took the place.
+
+**Cost.** A validator that is both starved and on a full link may ask for about three more pieces a second, and for batches that are on their way. No scene has both.
+
+**The rounds after.** Once that validator was level, round 0 of the next height waited about 1.4 s, presumably for the withholders' prevotes. After a height of three rounds no key precommits a block there, so that wait is now skipped: `TestNoPrevoteIsWaitedForInARoundThatTheKeyHasGivenUp`.

@@ -25,4 +25,4 @@ Seed 625000012 at 2877b42a made no progress for 225 s. Its links take a second a
 A proposer builds up to three heights in a burst, and the watch took those for three quick heights. It forgot that the network is slow, and the next slow height began a lull of five.
 Now a height counts as quick only if a further decision has dated it. `TestHeightsThatAreBuiltAheadBeginNoNewLullOnASlowNetwork` fails without that. The seed's history is the same through height 16, and then passes.
 
-That world still wastes seven rounds in most heights, since each honest validator's first turns are passed. We did not trace that.
+That world still wastes seven rounds in most heights, since each honest validator's first turns are passed. [That had another cause](used-up-line-passed-everybody.md).

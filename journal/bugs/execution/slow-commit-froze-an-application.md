@@ -26,3 +26,6 @@ So is `TestReadsReachSixtyHeightsBackWhileCommitsStaySlow`, since the skipped he
 
 - To skip from 2 s behind passes the case, but loses promised reads, as the first fix did.
 - To let the head go 64 heights further while commits are overdue ran the bundles in time in three of the four cases, and 17 of 41 with commits of 1 s in heights of 50 ms. But each height must still be committed in turn, so no leg was readable in time in any case, and all four failed. It would also have to keep the first skip from passing a landmark.
+
+We took that gap for a cost of short heights, and were wrong. With ten bundles a second and commits that turn to 200 ms, the longest wait for a bundle is 21.8 s in ee4f8228, and now 16.3 s in heights of 125 ms and 7.4 in heights of 50. Each is one run in fake time.
+The test passes at 125 ms only because its first bundle may take 20 s. Its open case needs the skipping to begin about 42 heights behind, where `TestABusySpellCostsNoReads` forbids it, so no threshold passes both.
