@@ -47,6 +47,11 @@ func (g *Genesis) perHeight(perSecond uint64) uint64 {
 // MaxRows returns the most rows that the network's table can have before [Format4], and that founders can be given.
 func (g *Genesis) MaxRows() uint64 { return RowsPerHeight * uint64(g.Window) }
 
+// FirstRows returns the founders that the first charter gives a row.
+func (g *Genesis) FirstRows() []format.Address {
+	return g.Founders[:min(uint64(len(g.Founders)), g.FirstPrices().FounderRows)]
+}
+
 // FirstPrices returns the prices that the genesis states or implies. Those that founders imply are part of
 // what such a genesis means, and must never change.
 func (g *Genesis) FirstPrices() Prices {

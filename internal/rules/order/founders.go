@@ -22,7 +22,7 @@ func (t *sitting) endow() {
 			endow(v.NodeKey, p.FounderRate, 0)
 		}
 	}
-	for _, founder := range t.genesis.Founders[:min(uint64(len(t.genesis.Founders)), p.FounderRows)] {
+	for _, founder := range t.genesis.FirstRows() {
 		endow(founder, p.FounderRate, p.FounderCredit)
 	}
 	endow(format.Address{}, p.PublicRate, c.MaxRows/2*p.Row)
