@@ -30,15 +30,34 @@ func NewAccounts(w *workload.Workload) *Accounts {
 	var workers sync.WaitGroup
 	for worker, of := 0, runtime.GOMAXPROCS(0); worker < of; worker++ {
 		workers.Go(func() {
-			for i := worker * count / of; i < (worker+1)*count/of; i++ {
-				key := secretOf(a.seed(i))
-				a.Addresses[i], a.scalars[i] = key.address, key.scalar
+			for from := worker * runOfKeys; from < count; from += of * runOfKeys {
+				a.derive(from, min(from+runOfKeys, count))
 			}
 		})
 	}
 	workers.Wait()
 	a.addPayers(w)
 	return a
+}
+
+// Only the first seededKeys accounts have a seed. The rest are a pen's nonces, with one pen for
+// each runOfKeys. Those are as good to a validator, and twenty million take seconds where seeds took minutes.
+const (
+	runOfKeys  = 1 << 10
+	seededKeys = 16 * runOfKeys
+)
+
+func (a *Accounts) derive(from, to int) {
+	steps := newPen(a.seed(from))
+	for i := from; i < to; i++ {
+		if i < seededKeys {
+			key := secretOf(a.seed(i))
+			a.Addresses[i], a.scalars[i] = key.address, key.scalar
+		} else {
+			key := steps.next()
+			a.Addresses[i], a.scalars[i] = key.point, key.secret
+		}
+	}
 }
 
 // addPayers adds those that are no key's own account. Streams may share some.
@@ -69,7 +88,7 @@ func (a *Accounts) seed(account int) [ed25519.SeedSize]byte {
 	return sha256.Sum256(input[:])
 }
 
-// Key returns an account's.
+// Key returns that of one of the first [seededKeys] accounts.
 func (a *Accounts) Key(account int) ed25519.PrivateKey {
 	seed := a.seed(account)
 	return append(append(make([]byte, 0, ed25519.PrivateKeySize), seed[:]...), a.Addresses[account][:]...)

@@ -43,13 +43,7 @@ func newPen(seed [32]byte) *pen {
 
 // sign appends to a message its signature by the key that has this scalar and address.
 func (p *pen) sign(message []byte, key edwards25519.Scalar, address format.Address) []byte {
-	if p.left == 0 {
-		p.refill()
-	}
-	p.left--
-	n := &p.nonces[p.left]
-
-	hash := sha512.New()
+	n, hash := p.next(), sha512.New()
 	hash.Write(n.point[:])
 	hash.Write(address[:])
 	hash.Write(message)
@@ -57,6 +51,15 @@ func (p *pen) sign(message []byte, key edwards25519.Scalar, address format.Addre
 	var s edwards25519.Scalar
 	sized(s.SetUniformBytes(hash.Sum(digest[:0])))
 	return append(append(message, n.point[:]...), s.MultiplyAdd(&s, &key, &n.secret).Bytes()...)
+}
+
+// next returns a nonce that it has not returned before. That is valid until the next call.
+func (p *pen) next() *nonce {
+	if p.left == 0 {
+		p.refill()
+	}
+	p.left--
+	return &p.nonces[p.left]
 }
 
 // refill takes the next steps, and encodes their points by Montgomery's trick.

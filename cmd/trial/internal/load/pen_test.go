@@ -22,6 +22,19 @@ func TestAPensSignaturesAreValidAndShareNoPoint(t *testing.T) {
 	}
 }
 
+func TestAccountsWithAndWithoutSeedsAreDistinctAndCanSign(t *testing.T) {
+	w := &workload.Workload{Accounts: seededKeys + 2*runOfKeys + 1}
+	accounts, p, seen := NewAccounts(w), newPen([32]byte{1}), map[format.Address]bool{}
+	for i, address := range accounts.Addresses {
+		if seen[address] {
+			t.Fatalf("account %d repeats another", i)
+		}
+		if seen[address] = true; i%64 == 0 && !ed25519.Verify(address[:], nil, p.sign(nil, accounts.scalars[i], address)) {
+			t.Fatalf("account %d cannot sign", i)
+		}
+	}
+}
+
 func TestSignaturesAtTheEdgesAreRightOnlyByOurRulesUntilForged(t *testing.T) {
 	accounts, p, odd := NewAccounts(&workload.Workload{Accounts: 1}), newPen([32]byte{1}), 0
 	key := accounts.Addresses[0]
