@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +23,8 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/rig"
 	"tidewater.example/megablock/cmd/trial/internal/schedule"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
+	"tidewater.example/megablock/internal/base/usertext"
+	"tidewater.example/megablock/internal/base/wait"
 )
 
 const (
@@ -54,6 +58,7 @@ type part struct {
 	keepers      []*rig.Keeper
 	applications []*rig.Applications
 	timeline     *schedule.Timeline
+	lingered     bool // it has no clients, and has seen the last phase end
 	record       record.Record
 }
 
@@ -81,7 +86,7 @@ func (p *part) run(ctx context.Context, progress io.Writer) *record.Record {
 	p.log = newLogger(progress)
 	debug.SetGCPercent(load.GCPercent)
 	err := p.perform(ctx, progress)
-	if ctx.Err() != nil {
+	if ctx.Err() != nil && !p.lingered {
 		err = errors.New("interrupted")
 	}
 	if errors.Is(err, rig.ErrDied) {
@@ -144,6 +149,11 @@ func (p *part) work(ctx context.Context, beside *errgroup.Group, progress io.Wri
 		defer side.close()
 		load.ReserveHeap(ctx, p.workload, p.shares)
 	}
+	if p.startFile != "" {
+		if err := p.awaitStartFile(ctx); err != nil {
+			return err
+		}
+	}
 	if err := p.awaitNetwork(ctx, side); err != nil {
 		return err
 	}
@@ -155,9 +165,45 @@ func (p *part) work(ctx context.Context, beside *errgroup.Group, progress io.Wri
 	p.log.Info("ready", "starts in", -p.timeline.Now().Round(100*time.Millisecond), "lasts", p.workload.Duration.Duration())
 	p.watch(ctx, beside)
 	if side == nil {
-		return p.timeline.Reach(ctx, len(p.workload.Phases), p.workload.Drain.Duration()+p.linger)
+		return p.stay(ctx)
 	}
 	return p.send(ctx, beside, side, progress)
+}
+
+// stay keeps a part without clients up for the clients' audit. A signal may end
+// that early, since a client that has not finished by then says so itself.
+func (p *part) stay(ctx context.Context) error {
+	phases, rest := len(p.workload.Phases), p.workload.Drain.Duration()+p.linger
+	if err := p.timeline.Reach(ctx, phases, 0); err != nil {
+		return err
+	}
+	p.lingered = true
+	p.log.Info("lingering", "for", rest)
+	return p.timeline.Reach(ctx, phases, rest)
+}
+
+// awaitStartFile waits until this machine's validators vote, and then until a file gives the start.
+func (p *part) awaitStartFile(ctx context.Context) error {
+	const poll = 100 * time.Millisecond
+	if err := p.awaitValidators(ctx); err != nil {
+		return err
+	}
+	p.log.Info("prepared", "waits for", p.startFile)
+	for wait.Sleep(ctx, poll) {
+		text, err := usertext.ReadFile(p.startFile)
+		if errors.Is(err, fs.ErrNotExist) || err == nil && len(text) == 0 {
+			continue
+		}
+		if err == nil {
+			p.start, err = parseStart(strings.TrimSpace(string(text)))
+		}
+		if err != nil {
+			return fmt.Errorf("--start-file: %w", err)
+		}
+		p.record.Run.Start = p.start
+		return nil
+	}
+	return ctx.Err()
 }
 
 // awaitNetwork waits until this machine's validators vote, and its clients know the height.
