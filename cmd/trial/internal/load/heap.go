@@ -18,7 +18,9 @@ import (
 const (
 	// heapPerRate is the heap for each request a second. About a quarter is alive on a network that keeps up.
 	heapPerRate = 32 << 10
-	heapPerCore = 1 << 30
+	// heapPerAccount is for the checker's model of payments, which grows with the whole chain however small the share.
+	heapPerAccount = 400
+	heapPerCore    = 1 << 30
 	// A load that needs less than leastHeap leaves the collector alone.
 	leastHeap = 256 << 20
 )
@@ -29,8 +31,11 @@ const (
 // A virtual machine gets each page from its host at the first touch, slowly. A generator whose heap
 // grew during the run fell behind for that, and then needed still more pages for its backlog.
 func ReserveHeap(ctx context.Context, w *workload.Workload, shares int) {
-	size := min(int64(peakRate(w)/float64(shares)*heapPerRate), int64(runtime.GOMAXPROCS(0))*heapPerCore)
-	if size < leastHeap {
+	size := int64(peakRate(w) / float64(shares) * heapPerRate)
+	if w.HasPayments() {
+		size = max(size, int64(w.Accounts)*heapPerAccount)
+	}
+	if size = min(size, int64(runtime.GOMAXPROCS(0))*heapPerCore); size < leastHeap {
 		return
 	}
 	percent := debug.SetGCPercent(-1)
