@@ -16,4 +16,4 @@ What they showed:
 - **The client can give a payment up just after a third has woken.** One of 340,000 ended in an error in the first run with seven validators, and the report did not say which. We guessed that it had been admitted and never ordered.
   Reports now name such errors, and a later run had two: the client had used all its 20 tries, and the last was refused as `catching_up`. A node that answers a probe as admitting gets requests again at once, though it may still refuse so. A model showed that this can be the cause, and [it is mended](../bugs/client/woken-validators-used-up-the-tries.md).
 - **Four of seven launches on `29ecbefb` crawled for 15 to 40 s,** until the first charter was adopted, and in one the client gave up 48 payments meanwhile. Every third height lost six rounds, and builds took 0.6 to 1.8 s.
-  The block that adopts opens and hashes the rows of 100,000 founders, which is probably why. Earlier builds had not shown it. `--only warmup` repeats it in 25 s. **It is not mended.**
+  The block that adopts opens and hashes the rows of 100,000 founders, which is probably why. Earlier builds had not shown it. `--only warmup` repeats it in 25 s. [It was mended later](../bugs/execution/founders-outlasted-the-rounds.md).
