@@ -23,15 +23,19 @@ func TestRoundsHaveTimeForTheFoundersRowsUntilTheyAreOpen(t *testing.T) {
 			binary.LittleEndian.PutUint64(g.Founders[i][:], uint64(i+1))
 		}
 		c := newCluster(t, g)
-		waits := func() budget.Round {
-			return budget.For(budget.Measures{Trip: linkDelay, Work: c.nodes[0].Work(c.Newest()+1, 0, 0)}, 0)
+		waits := func(height format.Height) budget.Round {
+			return budget.For(budget.Measures{Trip: linkDelay, Work: c.nodes[0].Work(height, 0, 0)}, 0)
 		}
 		c.submitAs(keyFrom(100), []format.Leg{order.AdoptLeg(format.AddressOf(keyFrom(200)), nil)})
-		if w := waits(); min(w.Build, w.Proposal, w.Results) < founders*slowestRow {
+		if w := waits(1); min(w.Build, w.Proposal, w.Results) < founders*slowestRow {
 			t.Errorf("the rows may take %v, and the waits are %+v", founders*slowestRow, w)
 		}
-		c.decide(0)
-		if got, usual := waits(), budget.For(budget.Measures{Trip: linkDelay}, 0); got != usual {
+		m, usual := c.propose(0), budget.For(budget.Measures{Trip: linkDelay}, 0)
+		if c.votes(0, m); waits(2) != usual {
+			t.Errorf("above the megablock that opens the rows, the waits are %+v, want %+v", waits(2), usual)
+		}
+		c.commit(m)
+		if got := waits(2); got != usual {
 			t.Errorf("once the rows are open, the waits are %+v, want %+v", got, usual)
 		}
 	})
