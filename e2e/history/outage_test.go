@@ -41,5 +41,9 @@ func TestAnOutageOfOneApplicationCostsNoReceiptWithinTheRetention(t *testing.T) 
 	}
 	if !o.anyHas(waiting.ID) {
 		t.Error("no validator has the receipt of the transaction that waited")
+		for _, v := range o.Nodes {
+			fate, err := v.FateOf(waiting.ID)
+			t.Logf("%s keeps from height %d, and answers %v (error: %v)", v.Name, v.Status().GetOldestHeight(), fate, err)
+		}
 	}
 }

@@ -403,5 +403,8 @@ func (s *Store) sweepLogs(kept []stretch, below format.Height) error {
 			}
 		}
 	}
-	return s.logs.sweep(below)
+	if err := s.logs.sweep(below); err != nil {
+		return err
+	}
+	return s.freeSpent(below)
 }

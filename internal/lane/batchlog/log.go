@@ -349,6 +349,42 @@ func (l *Log) Prune(below format.Height) error {
 	return nil
 }
 
+// FirstHolding returns the highest value from one up to another that [Log.Prune] can be given, if it is to keep
+// every copy of some entries that the lower value would keep. A file whose index cannot be read counts as having them.
+func (l *Log) FirstHolding(digests []format.Hash, from, below format.Height) format.Height {
+	untils := map[*file]format.Height{}
+	l.mu.RLock()
+	files := l.files
+	for _, f := range files {
+		if from <= f.until && f.until < below {
+			untils[f] = f.until
+		}
+	}
+	l.mu.RUnlock()
+	for _, f := range files {
+		until, doubtful := untils[f]
+		if doubtful && until < below && slices.ContainsFunc(digests, func(digest format.Hash) bool {
+			_, found, err := l.locate(f, digest)
+			return found || err != nil
+		}) {
+			below = until
+		}
+	}
+	return below
+}
+
+// Below returns the bytes of the files that [Log.Prune] would delete now, and the highest Until in them.
+func (l *Log) Below(below format.Height) (bytes int64, until format.Height) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, f := range l.files {
+		if index := f.index.Load(); index != nil && f.until < below {
+			bytes, until = bytes+f.size+index.fileBytes(), max(until, f.until)
+		}
+	}
+	return bytes, until
+}
+
 // Size returns the bytes that the log takes on disk.
 func (l *Log) Size() (bytes int64) {
 	l.mu.RLock()
