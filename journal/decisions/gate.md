@@ -70,3 +70,42 @@ One surprise: Linux shares the cores between its automatic groups of processes (
 At adcc67cb, in a fresh clone on 28 cores, it took 1,137 s, with the models, the release and the planted bugs. It used 21,000 s of CPU, of which the simulation took 6,100 and the other plain tests 7,500.
 The tests that need quiet cores took the last 214 s. Of 3,125 tests two failed, and [both were wrong themselves](../runs/changed-tests-after-ee4f8228.md#after-the-first-whole-run-of-the-gate).
 Two of the engine's tests take about 400 s each on one core, so they must start first. `.ci/times` now has this run's times.
+
+## The first full run
+
+At 83abbd26, `.ci/run full` took 3,305 s on 32 cores that other work kept at a load of 200 to 500. It used 51,000 s of CPU, of which the race detector took 28,000.
+3,399 tests passed, 16 failed and 11 skipped. The models, the planted bugs, every seed, the benchmarks, the examples and the release passed.
+
+| Failure | Cause | Mend |
+|---|---|---|
+| `TestAnOutageOfOneApplicationCostsNoReceiptWithinTheRetention` | [A bug in the product](../bugs/execution/receipt-missing-after-an-outage.md). | See that entry. |
+| `TestAnEarlyAnswerShowsAKeyThatIsAQuorumByItselfItsSpare`, under the race detector | A data race in the test's own rig. It was the only race that the run found. | fd59976b7 |
+| Nine tests of the scheduler gave no verdict under the race detector. | Their file has `//go:build !race`, which the gate did not read. | It plans no such runs. |
+| `TestADiskThatHistoryHasFilledIsMendedByALowerRetention` | The test took it that a node which stops frees no room. Here 140 MiB were free before the stop and 221 at the next start, which rightly went on. In seven plain runs the stop freed nothing. We suspect what Pebble had reserved. | It fills the disk to the same mark again after the stop. |
+| `TestTheStatusOfAValidatorWithRetiredKeysSaysSo` | It read the status once the log had "bad certificate". A connection that the node had accepted logged that 46 ms before its own, and only its own tells it who refuses. | It waits for the node's own. It still fails if the node does not note the refusal. |
+| `TestKeysThatOwnNothingCannotFillAValidatorsMemory`, under the race detector | The kit's ballast lets garbage gather, and the detector multiplies that. The application kept 66 to 68 MiB against a limit of 64. It keeps 37 to 48 without the ballast, and 10 in a plain build with it. | Under the detector alone, the test drops the ballast, as at `ee4f8228`. The limit is the same. |
+| `TestAnApplicationThatLostItsDataIsReplayedFromAPeersHistory` and `TestExtremeRequestsEndNoNodeAndNoApplication`, under the race detector | Probably the load. The queue gave each such network one place, and so ran twenty at once, where the old script had run six. Each then passed twice on three cores. | Such a network takes three places. No full run has had that yet. |
+
+The fourth and fifth did not depend on the detector, and could have failed the gate too. **No full run has passed**, so `.ci/last-full` still names `ee4f8228`, and the gate still runs the models, the planted bugs and the release.
+
+We also ran 82 of the newest tests, none with real processes, again and again, on two threads of that crowded machine and with a new seed each time. All 5,110 runs passed, but the slowest tests had only a few runs each.
+
+`go test -short ./...` passed in a fresh clone on two cores that the full run also used. It took 15 minutes, and 22 of CPU. Its dependencies were in the build cache, and the machine had the gate's tools, so it was no fresh machine.
+
+### Every earlier test still runs
+
+[A second reader](../runs/changed-tests-after-ee4f8228.md#the-old-script-and-the-new-gate) had compared the old script with the gate's list of jobs. A third, a model that wrote neither script, now compared the names at `ee4f8228` with this run's results. The old script was not run again.
+
+Of 2,845 names of tests and fuzz tests, 2,801 still exist. 2,796 of those ran without the race detector. The other five need a flag or a parent process, and the old script gave them none either.
+Besides the planted bugs and the tests of the package and the examples, all that run are in the gate. The 44 that are gone went with these changes:
+
+| Change | Gone | What stands in their place |
+|---|---|---|
+| Ranges replaced chunks, leases and landmarks | 14 | The same checks on ranges, such as `FuzzRange`, `TestForgedRangesAreRefused` and `TestAFetchOutlastsThePeersLog`. The two tests of hostile importers and the one of landmarks went with their code. |
+| Our own core replaced CometBFT's | 8 | Five have new names. Three tested CometBFT's log, queue and internals. |
+| Heights in flight replaced the early build | 8 | `TestAKeyEntersNoRoundUnaided` for the two about what a key signs alone. The other six went with their code. |
+| Every voter checks every signature | 7 | Four have new names, and three tested checks that were owed. |
+| The chain records each start of a key | 4 | Nothing, since peers pass on no stints and none runs an earlier release. |
+| Others | 3 | Two have new names, and one tested the exchange of whole links. |
+
+That reader matched them by name and by commit, and relied on the [earlier](../runs/changed-tests-after-ee4f8228.md) [reviews](../runs/review-of-tests-for-heights-in-flight.md) for how strict each successor is.
