@@ -108,3 +108,5 @@ The other choice was a default of 125 ms, which would take the gain from healthy
   A stricter comparison of step times would let liars take more terms.
 - Repair serves only the open height. So a proposal that stopped halfway above it can still split round 0, as in most of those 5 of 40.
 - The justification's sync and the record's could be one, for 1.8 ms and a new stored form. The model gains nothing from that.
+- `Book.Heights` and `Book.MaxLag` count nominal intervals, so while heights are lengthened to 125 ms their "two seconds" are five. A trailing validator then votes and answers for longer, turns to catching up at 0.9 s in place of 0.4, and asks for relief later.
+  In the records of 100 machines we found no slow spell that waited on one of those thresholds, and left them. We did not try the other way.

@@ -99,5 +99,6 @@ With no faulty peer the last two columns are 0.6, 0.8. The following were tried 
 - **Not doubling the patience for the first two further holders** gave 1.8, 5.9, presumably because copies of pieces that were only slow took the place.
 
 **Cost.** A validator that is both starved and on a full link may ask for about three more pieces a second, and for batches that are on their way. No scene has both.
+A node that does not know itself to be starved still waited 3 to 4 s in about 7 of 2,000 draws, so the test bounds the mean of its 20.
 
 **The rounds after.** Once that validator was level, round 0 of the next height waited about 1.4 s, presumably for the withholders' prevotes. After a height of three rounds no key precommits a block there, so that wait is now skipped: `TestNoPrevoteIsWaitedForInARoundThatTheKeyHasGivenUp`.
