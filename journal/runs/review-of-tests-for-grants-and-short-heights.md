@@ -81,3 +81,17 @@ The new `TestASlowNetworkThatRefusesNothingStillGetsRoundANodeThatSwallows` had 
 
 A starved voter that the quorum needs is still slower than in ee4f8228, as its known issue says.
 The promise of a return excepted slow links, for a known issue that is mended and gone. That exception is now removed.
+
+## What became of that list
+
+Another model went through it, by reading. None could be restored safely, so the promises and the changelog now state each.
+
+| | Why it stays |
+|---|---|
+| 1 | The 15 s were a fork. |
+| 2 | A signer would have to see each first prevote, which [rules out votes that are made ahead](../decisions/grants.md#the-options). |
+| 3 | One proposal at a height [was built, and let a proposer keep its term](../decisions/grants.md#what-failed). Agreement rests on the prevotes, of which there is one. |
+| 4 | ee4f8228 already took a polka for a quorum's reports in later rounds. The first polka for a result still consists of validators that computed it or hold such reports, so the promise is as strong. |
+| 5 | A proof would let the member test guesses at others' records. Without a scope it gets proofs, as before. |
+| 6 | ee4f8228 has no rule against either. The second is narrower now, and [cannot be ended](../bugs/consensus/quorum-key-forks-after-a-fail-back.md#trying-to-end-it-outright). |
+| 7 | The two heights are the fence's, without which a fail-back signs twice beside a wiped peer. |

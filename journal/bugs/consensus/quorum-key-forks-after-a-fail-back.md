@@ -62,3 +62,21 @@ Tests showed both, and they are closed.
 - **The ports must stay closed for the whole second.** The new test found this one. A silent machine that comes back has a closed port until its node listens, and one tick of that ended the wait.
 
 `TestTheWaitForTheRestBeginsWithTheAnswerOfOneThatIsStarting` fails in all three cases without the mends, and in two with only the first. `TestValidatorsThatFailBackTogetherWaitForTheRest` fails in its two new cases.
+
+### Trying to end it outright
+
+Two stricter rules were built. Each is a change of one line, and was run against the engine's tests.
+
+| Rule | What it ends | What it breaks |
+|---|---|---|
+| No timer: `isPremature` holds until every validator has answered. | The fork, unless all the rest lie or forget, or no answer says that it is starting. | A quorum that restarts beside a dead validator never commits again. Of nine tests of restarts that were run, four failed or hung, among them `TestAQuorumThatKeepsRestartingCommitsWhileAnotherValidatorIsDown`, and `TestABlackoutEndsByItselfOnceFiveSixthsAreBack`. |
+| A launch waits too. | No fork. First machines that have never signed would need the rest to be stopped or silent, where they now need them only to be late. | Each launch beside an absent validator takes 1 s or 15 s more. Of 275 quick tests only the one that checks that failed. The simulation and real processes were not run. |
+
+The first gives up two promises: that a connected quorum commits, and that a power loss of all needs no operator if one machine stays off. The second only narrows the case of a quorum of homes that were prepared and never started, and does nothing for such a key that is a quorum by itself. Neither was adopted.
+
+**No rule can keep those promises and end the fork.** Stop a quorum, and leave the rest stopped. In one world nothing else happens. In the other, spares run with the rest in between, and then stop.
+The first machines have the same disks, memory and clocks in both, and get the same messages. They must commit in the first world, so they do in the second, where the height has been decided.
+A lease does not help: the memo could show that a machine was down too briefly for any spare to sign, but a long stop and a reboot would still look the same.
+The argument also holds for one first machine that is a quorum with liars. That gets no wait at all, since liars do not say that they are starting.
+
+So this is a rollback of over two thirds of the power by other means, and beyond [the half that a rollback may reach](../../decisions/rolled-back-disk.md). Only something that moves with the key can end it: a remote signer, or an operator who removes `signer/`.
