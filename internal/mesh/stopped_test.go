@@ -30,3 +30,16 @@ func TestAPeerIsStoppedOnlyWhileItsPortIsClosed(t *testing.T) {
 		return !c.Mesh(0).IsStopped(1)
 	})
 }
+
+func TestAPeerThatHasMovedAndDialsIsNotStopped(t *testing.T) {
+	t.Parallel()
+	former := must.Get(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	c := meshtest.New(t, 2, 0)
+	c.Config(0).Validators[1].Address = former.Addr().String()
+	c.Stop(0)
+	_ = former.Close()
+	c.StartNode(0)
+	meshtest.Await(t, "the closed port", func() bool { return c.Mesh(0).IsStopped(1) })
+	c.StartNode(1)
+	meshtest.Await(t, "its own dial", func() bool { return !c.Mesh(0).IsStopped(1) })
+}

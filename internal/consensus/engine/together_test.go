@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
 )
 
@@ -112,6 +113,38 @@ func TestTheWaitForTheRestBeginsWithTheAnswerOfOneThatIsStarting(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The last validator runs and reaches the first machines, but no greeting of theirs reaches it, as when it has moved meanwhile.
+func TestAValidatorThatCannotBeGreetedStillStopsAJointFailBack(t *testing.T) {
+	t.Parallel()
+	inArena(t, 0, []int64{35, 35, 30}, func(t *testing.T, a *arena) {
+		a.useFormat(genesis.Format4)
+		firsts := a.failOver(2)
+		a.seats[2].plug.services.Delete(wire.AskTopic)
+		for i, first := range firsts {
+			a.moveTo(i, first)
+		}
+		a.checkWait(firsts, 0, func() {})
+	})
+}
+
+func TestALiarsAskTakesNoRecord(t *testing.T) {
+	t.Parallel()
+	const liar = 3
+	inFencedArena(t, 0, func(t *testing.T, a *arena, s *seat) {
+		a.stop(0, 1, 2, liar)
+		p, own := a.traitor(liar), a.seats[liar].inbox.lastFrom(0)
+		forged := own
+		forged.Height += 100
+		a.start(0)
+		for _, shown := range []signer.Statement{own, forged, resign(a.roster, liar, forged)} {
+			must.Get(p.Call(t.Context(), 0, wire.AskTopic, wire.Ask{Turn: wire.Turn{Height: 1}, Witnessed: &shown}.Append(nil)))
+		}
+		if a.start(1, 2); s.voter.signer.Record().Lost || !a.advancesWithin(time.Second) {
+			t.Error(s.Status().Reason)
+		}
+	})
 }
 
 func TestOnlyARestartOfSeveralBesideAnAbsentValidatorWaits(t *testing.T) {

@@ -63,6 +63,17 @@ Tests showed both, and they are closed.
 
 `TestTheWaitForTheRestBeginsWithTheAnswerOfOneThatIsStarting` fails in all three cases without the mends, and in two with only the first. `TestValidatorsThatFailBackTogetherWaitForTheRest` fails in its two new cases.
 
+### The rest had moved
+
+A tester then forked the chain in three runs of three, although the rest ran throughout. They had moved to other ports while the spares ran. The first machines found the old ports closed, and signed after 1.7 s.
+The rest had dialled them in time, but only a node's own dial counted, and only an answer could show a spare.
+
+A peer that has been heard within a second is now not stopped. And each ask shows its receiver's latest vote, which costs about 170 bytes, and which a node checks only while it is starting.
+To wait for as long as a peer keeps asking would have let one liar halt the chain. A certificate would need the charters that the first machine lacks, and a stint would only make its start a reboot, which five sixths survive alone.
+
+The same script then signed nothing twice, in one run. `TestAValidatorThatCannotBeGreetedStillStopsAJointFailBack` and `TestAPeerThatHasMovedAndDialsIsNotStopped` fail without the two changes.
+A peer that has both moved and changed its keys is refused, and so still looks stopped.
+
 ### Trying to end it outright
 
 Two stricter rules were built. Each is a change of one line, and was run against the engine's tests.
