@@ -6,6 +6,7 @@ import (
 	"log"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -96,7 +97,7 @@ func report(transfers int, took time.Duration) {
 	fmt.Printf("%d transfers in %v: %.0f a second\n", transfers, took.Round(time.Millisecond), float64(transfers)/took.Seconds())
 }
 
-// bystander sends bankB 100 transactions a second, and prints their waits. Sixteen payers flood bankA.
+// bystander sends bankB 100 transactions a second, and prints their waits. Sixteen payers flood bankA, and it counts what they settle meanwhile.
 func bystander(c *client.Client) {
 	const count, payers = 1500, 16
 	desk, other := deploy(c, "bankB", "Desk")
@@ -105,6 +106,7 @@ func bystander(c *client.Client) {
 		desk, owner = deploy(c, "bankA", "Desk")
 	}
 	burn := func(gas int) []byte { return evmtest.Calldata("burn(uint256)", gas) }
+	var singles, bundles atomic.Int64
 	for i := 0; i < payers && *flood != "calm"; i++ {
 		go func() {
 			for key := newKey(); ; {
@@ -113,17 +115,23 @@ func bystander(c *client.Client) {
 					continue
 				}
 				legs := []format.Leg{envelope("bankA", 16_000_000, newWallet(owner.Chain).Sign(&desk, 16_000_000, burn(15_900_000)))}
+				settled := &singles
 				if *flood == "bundles" || *flood == "both" && i%2 == 0 {
 					legs = []format.Leg{evm.Call("bankA", evm.Address(desk), format.Bytes(burn(1_650_000))), client.Leg("bankA", "tick")}
 					legs[0].Call = evm.Padded(legs[0].Call, evm.BytesFor(1_700_000))
+					settled = &bundles
 				}
 				if receipt, err := c.Submit(ctx, client.Transaction{Key: key, Legs: legs}); err == nil && receipt.Outcome.Status == format.Rejected {
 					log.Fatal("the flood is ", receipt.Outcome)
+				} else if err == nil && receipt.Outcome.Status == format.Applied {
+					settled.Add(1)
 				}
 			}
 		}()
 	}
 	time.Sleep(2 * time.Second)
+	singles.Store(0)
+	bundles.Store(0)
 	waits, key, pace := make([]time.Duration, count), newKey(), time.Tick(10*time.Millisecond)
 	var all sync.WaitGroup
 	for i := range waits {
@@ -137,5 +145,5 @@ func bystander(c *client.Client) {
 	}
 	all.Wait()
 	slices.Sort(waits)
-	fmt.Printf("p50 %v, p99 %v\n", waits[count/2], waits[count*99/100])
+	fmt.Printf("p50 %v, p99 %v; the flood settled %d singles and %d bundles\n", waits[count/2], waits[count*99/100], singles.Load(), bundles.Load())
 }
