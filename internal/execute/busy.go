@@ -94,9 +94,12 @@ func (p *proposal) tooCostly() bundle.Set {
 }
 
 const (
-	// Legs run about three times on a receipt's way: twice to find their purses, and once at the voters. A receipt takes
-	// four block intervals or more, so a costlyLegsPart of one adds under a fifth to it.
+	// Costly legs may add a costlyLegsPart to the wait for a receipt, and take as much of a block interval.
 	costlyLegsPart = 5
+	// legRuns is how often legs run on a receipt's way: twice to find their purses, and once at the voters.
+	legRuns = 3
+	// receiptTrips is the trips on that way: of the batch, the proposal and two votes. A block interval comes on top.
+	receiptTrips = 4
 	// bystanderMemory is for how long an application's last single counts. The next would otherwise meet the heights that are under way.
 	bystanderMemory = time.Minute
 )
@@ -120,7 +123,8 @@ func (p *proposal) quotas() (quotas schedule.Quotas) {
 			}
 			hasBystanders = hasBystanders || other != a && time.Since(loads[other.Part].Singles) < bystanderMemory
 		}
-		allowed := p.x.interval() / costlyLegsPart
+		receipt := p.x.interval() + receiptTrips*p.round.Budget.MeasuredTrip
+		allowed := min(p.x.interval(), receipt/legRuns) / costlyLegsPart
 		if slices.Sort(calls); len(calls) > 0 {
 			allowed += 2 * calls[(len(calls)-1)/2]
 		}

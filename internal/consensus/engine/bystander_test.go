@@ -85,15 +85,16 @@ func (w *town) flood(ctx context.Context, period time.Duration, legs ...format.L
 func TestCostlyBundlesDelayNoOtherApplication(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	for name, c := range map[string]struct {
-		period       time.Duration
-		milliseconds uint64
+		delay, period time.Duration
+		milliseconds  uint64
 	}{
-		"that take a fifth of the time":    {50 * time.Millisecond, 10},
-		"that take twice the time":         {5 * time.Millisecond, 10},
-		"smaller, and take twice the time": {time.Millisecond, 2},
+		"that take a fifth of the time":    {wan, 50 * time.Millisecond, 10},
+		"that take twice the time":         {wan, 5 * time.Millisecond, 10},
+		"smaller, and take twice the time": {wan, time.Millisecond, 2},
+		"among validators in one building": {lan, 10 * time.Millisecond, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inTownAt(t, genesis.DefaultBlockInterval, 4, func(t *testing.T, w *town) {
+			inTownOver(t, c.delay, genesis.DefaultBlockInterval, 4, func(t *testing.T, w *town) {
 				ctx, cancel := context.WithCancel(t.Context())
 				defer cancel()
 				w.buildsEarly = true
