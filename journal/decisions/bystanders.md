@@ -45,3 +45,28 @@ We first counted as bystanders only the singles of the last second. The first on
 
 **The price** is that costly bundles get a fifth of a core where they had up to half. A flooded application's cheap bundles share its quota, and a run of those opens it again.
 So the flood's first heights are still long, and so are those of a flood that mixes both kinds.
+
+## Validators that are close together
+
+With real EVM instances on loopback, calm has a p99 of 60 ms, and the flood of bundles took it to about 100. We had put that down to a single bundle of 12 ms that runs three times.
+**That was wrong.** Once `evm/measure` counted what the flood settles, it showed three bundles in each height, of about 4 ms each. The quota assumed that a receipt takes four block intervals, which is true across regions. On loopback it takes little over one.
+
+Each figure is one run of `evm/measure isolation` for 15 s, on 32 EPYC cores. The goal is 72 ms. [A patch](bystanders-rare.patch) has the rejected options.
+
+| Option | The flood | A bystander's p99, ms | Bundles that the flood settled | Verdict |
+|---|---|---|---|---|
+| As it was | Bundles | 106, 98, 100, 96, 102 | 975, 837, 981, 995, 755 | |
+| | Both | 362, 351 | 139, 131 | |
+| Costly bundles only at every 16th height | Bundles | 83, 80 | 51, 55 | It loses 94% of them, and still misses. |
+| Only at every 256th, so that under 1% of receipts meet one | Bundles | 61 | 3 | It meets the goal by starving the instance's honest bundles too. |
+| | Both | 65 | 0 | |
+| A busy application is waited for 100 ms at most, in place of 500 | Both | 183, 155 | 132, 119 | One that always has over 100 ms of singles left would never run a bundle. |
+| It is never waited for | Both | 101, 121 | 93, 45 | The same for any that is always busy. These sixteen payers leave gaps. |
+| **The quota goes by the measured trip too** | Bundles | 75, 86, 82 | 375, 406, 378 | Chosen. The host took cores during the last two runs. |
+| | Both | 337, 144, 313 | 76, 48, 46 | |
+
+The quota is now at most a fifteenth of a block interval and four trips, since legs run three times and may add a fifth. With 50 ms blocks and trips of 25 ms or more, that changes nothing.
+In fake time, legs of 3 ms on links of 0.1 ms took the p99 from 50 ms to 64 before, and take it to 52 now. **The price** is that costly bundles on such a network settle at two fifths of their earlier rate, while other applications are in use.
+
+**The goal is still missed on loopback,** by 3 to 13 ms. Nearly every height now has just one such bundle, which runs on the proposer and then on the voters. To hide that, all would have to run it before the cut.
+For both floods together, a busy application would have to be drained without a height waiting for it, by holding its new singles back. That changes the order of execution, so it needs a new format.

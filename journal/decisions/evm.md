@@ -100,10 +100,8 @@ The gateway and the instance each recover every sender, which is half of their C
 
 ## Isolation
 
-[Singles and a quota of bundles](bystanders.md) mended most of what the last paragraph here describes. The rest has two causes, which we infer from the code and have not traced.
-
-- A height runs at least one costly bundle, on the proposer and then on the voters. That adds about 37 ms, which is over a fifth of any wait below 185 ms. With 125 ms blocks the quota is larger, and one disturbed run gave 216 ms against 140. To hide it, bundles would have to run before the cut, on the voters too.
-- While bundles wait for an application that is busy with singles, some heights wait for it, for up to 500 ms.
+[Singles and a quota of bundles](bystanders.md) mended most of what the last paragraph here describes. For the rest we inferred two causes from the code: that one costly bundle adds 37 ms to a height, and that some heights wait up to 500 ms for a busy application. [Later runs](bystanders.md#validators-that-are-close-together) confirmed the second, and showed that the 37 ms were three bundles.
+With 125 ms blocks the quota is larger, and one disturbed run gave 216 ms against 140.
 
 We also built [a ration](evm-ration.patch), which an application keeps by its own clock within each call. It needs no memory of earlier heights, so it should hold as a flood begins too. On the shared Xeon a bystander's p99 was 390 ms with neither, 95 with the ration, and 96 with the quota, in one run each.
 We kept the quota, since it needs no change of the protocol and covers every application.
