@@ -15,7 +15,7 @@ import (
 const (
 	// A node whose applications leap skips a replay that would last longer than leapTime.
 	leapTime = snapshotTime / 20
-	// An application that trails its own node leaps if that saves over trailTime at the pace that it has shown for leapTime,
+	// An application that trails its own node leaps if that saves over trailTime at the pace that it has shown for paceAfter,
 	// or skips over trailBytes, which are as many seconds of Tidewater's traffic.
 	trailTime, trailBytes = 3 * time.Second, 16 << 20
 	// The first politeCalls for a range let a peer that is short of CPU decline. While a third returns, the quorum waits for the slowest of the rest.
@@ -145,7 +145,7 @@ func (s *Source) trailTarget(part format.Part, info protocol.Info) format.Height
 
 // worthALeap reports whether the heights between two that history has are so much work for an application.
 func (s *Source) worthALeap(part format.Part, from, to format.Height) bool {
-	if s.pace(part).timeFor(to-from, leapTime) > trailTime {
+	if s.pace(part).timeFor(to-from) > trailTime {
 		return true
 	}
 	trail, trailErr := s.history.Volume(from)

@@ -6,7 +6,8 @@ import (
 	"tidewater.example/megablock/format"
 )
 
-// paceAfter is how long a replay runs before its pace is ground for a snapshot. A height that takes longer is an outage, and no part of it.
+// paceAfter is how long a replay runs before its pace is ground for a leap or a snapshot. A height that takes longer is an outage, and no part of it.
+// The first seconds after a start are slow, and to skip heights for that would cost reads that the node has served.
 const paceAfter = snapshotTime / 2
 
 // A replayPace measures what running a height really costs one application. Bytes do not tell, since a short call can take any time.
@@ -24,9 +25,9 @@ func (p *replayPace) note(height, node format.Height, now time.Time) {
 	p.last, p.height, p.node = now, height, node
 }
 
-// timeFor returns how long so many heights would take, or zero if the replay has not been timed for the least time.
-func (p *replayPace) timeFor(heights format.Height, least time.Duration) time.Duration {
-	if spent := p.last.Sub(p.began); spent >= least && p.height > p.from {
+// timeFor returns how long so many heights would take, or zero if the replay has not been timed for [paceAfter].
+func (p *replayPace) timeFor(heights format.Height) time.Duration {
+	if spent := p.last.Sub(p.began); spent >= paceAfter && p.height > p.from {
 		return spent / time.Duration(p.height-p.from) * time.Duration(heights)
 	}
 	return 0

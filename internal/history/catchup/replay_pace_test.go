@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -15,7 +16,7 @@ func TestAReplayIsJudgedByThePaceThatItHasShown(t *testing.T) {
 		for range heights {
 			now, height = now.Add(each), height+1
 			pace.note(height, height+1000, now)
-			perHeight = pace.timeFor(1, paceAfter)
+			perHeight = pace.timeFor(1)
 		}
 		return perHeight
 	}
@@ -32,8 +33,8 @@ func TestTimeInWhichACopyMayHaveBeenIdleIsNoPartOfItsPace(t *testing.T) {
 	var pace replayPace
 	now := time.Unix(0, 0)
 	pace.note(100, 110, now)
-	if pace.note(200, 210, now.Add(time.Minute)); pace.timeFor(10, leapTime) != 0 {
-		t.Errorf("ten heights are taken to need %v", pace.timeFor(10, leapTime))
+	if pace.note(200, 210, now.Add(time.Minute)); pace.timeFor(10) != 0 {
+		t.Errorf("ten heights are taken to need %v", pace.timeFor(10))
 	}
 }
 
@@ -51,6 +52,21 @@ func TestACopyLeapsOverHeightsThatAreSmallButSlowToRun(t *testing.T) {
 			t.Errorf("at %v a height it has leapt: %v, %v", each, restored, err)
 		}
 	}
+}
+
+// After a crash all copies start at once, and their first heights are slow. A leap would cost the reads that a replay brings back.
+func TestTheSlowStartOfAReplayIsNoGroundForALeap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const last, each = 40, 500 * time.Millisecond
+		s, began := sourceOf(t, last), time.Now()
+		for height := format.Height(1); height <= 25; height++ {
+			s.notePace(0, height)
+			if spent := time.Since(began); s.worthALeap(0, height, last) != (spent >= 10*time.Second) {
+				t.Errorf("after %v at %v a height, the last %d are worth a leap: %t", spent, each, last-height, s.worthALeap(0, height, last))
+			}
+			time.Sleep(each)
+		}
+	})
 }
 
 func TestACopyThatLosesGroundWithinAWindowIsOfferedASnapshot(t *testing.T) {
