@@ -395,21 +395,24 @@ export const RETURNS = { ...FIRST,
     await damaged(x, n, /^.data.history.[^/]*(sst|log)$/);
     await n.restore(null, ["data"]); start([n]); await settled(x, n, true);
   },
-  "cut off, beside a validator that says that nothing commits": async (x) => { // the liar is a twin that never votes. All turn to it until it is current, and all but its victim turn back.
-    const [liar] = x.third, [n] = x.last, rest = x.over, twin = await liar.twin(x.sparePort), usual = new Map([n, ...rest].map((v) => [v, v.direct(liar.name, `127.0.0.1:${x.sparePort}`)]));
-    const restart = async (nodes) => { for (const v of nodes) { await down([v]); start([v]); await until(10000, () => caughtUp(x, v)); } }, back = (v) => v.direct(liar.name, usual.get(v));
-    twin.mute(); twin.direct(n.name, `127.0.0.1:${n.port - 1}`); rest.forEach((v) => twin.direct(v.name, n.way(v.name))); // it shares its victim's links
-    x.all.push(twin); start([twin]); x.load.loops.push(x.load.watch(twin));
-    try {
-      await down([n, ...rest]); start([n, ...rest]);
-      if (!(await until(20000, () => twin.status?.ready))) throw new Error(`the twin is not current: ${words([twin])}`);
-      rest.forEach(back); await down(rest); start(rest);
-      if (!(await until(20000, () => x.all.every((v) => v.status?.ready)))) throw new Error(`not all are current: ${words(x.all)}`);
-      await sleep(1000);
-      const from = Date.now();
-      await x.links(between([n], x.but([n]), RESET), async () => { await x.window("move", sleep(14000)); await down([twin, n]); });
-      x.note({ besideALiar: n.name, liar: twin.name, from });
-    } finally { x.all.pop(); await down([twin]); usual.forEach((_, v) => back(v)); await restart([n]); }
+  // The liar is cut off together with its victim while both are current, and goes on voting there. Its key is then recovered on a twin, with which the rest go on.
+  "cut off, beside a validator that says that nothing commits": async (x) => {
+    const [liar] = x.third, [n] = x.last, others = x.but([n, liar]), twin = await liar.twin(x.sparePort), usual = new Map(others.map((v) => [v, v.direct(liar.name, `127.0.0.1:${x.sparePort}`)]));
+    x.over.forEach((v) => twin.direct(v.name, `127.0.0.1:${v.port - 1}`)); twin.direct(n.name, others[0].way(n.name)); // it shares the links of the rest
+    x.excuse([liar]);
+    const from = Date.now();
+    await x.links(between([n, liar], others, RESET), async () => {
+      try {
+        await down(others); await x.command(twin, ["recover-signer", "--confirm", liar.name, "--gone", n.name], 0);
+        x.all.push(twin); start([twin, ...others]); x.load.loops.push(x.load.watch(twin));
+        if (!(await until(60000, () => [twin, ...others].every((v) => caughtUp(x, v))))) throw new Error(`the rest do not go on with the twin: ${words(x.all)}`);
+        await x.window("move", sleep(14000));
+      } finally {
+        await down([twin, ...others]); x.note({ besideALiar: n.name, liar: liar.name, from });
+        if (x.all.includes(twin)) x.all.pop();
+        usual.forEach((way, v) => v.direct(liar.name, way)); start(others);
+      }
+    });
   },
 };
 export const SHORT = { ...FIRST, // every validator prunes; the first follower is an archive that stays, and the second one that goes away

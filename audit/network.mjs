@@ -119,7 +119,6 @@ export class Node {
     fs.writeFileSync(file, JSON.stringify(genesis));
     return before;
   }
-  mute() { fs.rmSync(`${this.home}/keys/consensus.key`); edit(`${this.home}/config.toml`, (s) => s.replace(/^listen = ''/m, "listen = 'unix://run/signer.sock'")); } // a remote signer that never comes
   configure(key, value) { edit(`${this.home}/config.toml`, (s) => s.replace(new RegExp(`^${key} = .*`, "m"), `${key} = ${value}`)); }
   interpose(app) { // puts liar.mjs before an application
     fs.writeFileSync(`${this.home}.sh`, `"$1" "$2" $$ & MEGABLOCK_LISTEN=$MEGABLOCK_LISTEN.real exec "$3" app ${app}`);
