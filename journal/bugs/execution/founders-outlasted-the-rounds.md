@@ -5,8 +5,21 @@
 **Cause.** The height that adopts the first charter opens and hashes a row for each founder, which took 0.6 to 1.8 s there. A round's waits go by the work that the waiting transactions foretell, and those were a few small votes.
 So the proposer missed its deadline, round after round. After six rounds a block without the votes was decided, and the next height began again with short waits. The launch went on only when a machine happened to be quick.
 
-**The cure.** Until the first charter is adopted, a node adds 10 µs for each founder with a row to the work that it expects. With 100,000 the proposer then has 3 s, and a voter 2 s for its results.
+**The cure.** Until a megablock announces the first charter, a node adds 10 µs for each founder with a row to the work that it expects. With 100,000 the proposer then has 3 s, and a voter 2 s for its results.
 A round that goes well waits for neither. A proposer that answers the roll call and then stays silent costs 4 s in those first heights. Under 100 founders change nothing.
+
+**The gain.** Seven validators with 153,000 founders shared a few cores of a quiet machine (AMD EPYC), under `national.json --validators 7 --rate 500 --accounts 160000 --only warmup --shorten 10`. The table counts the launches that answered 99% of the requests.
+
+| Cores for all seven | Before | After | The p99 after, in seconds |
+|---|---|---|---|
+| 1 | 0 of 6 | 0 of 6 | |
+| 2 | 0 of 9 | 8 of 9 | 1.3 to 20 |
+| 3 | 1 of 6 | 6 of 6 | 0.6 to 10 |
+
+So a launch is still slow where the rows take longer than the allowance, as they do with a seventh of a core for each validator.
+
+**A first attempt** kept the allowance until the charter was applied. The next height then got the long waits too, lost its first round, and stood for 6 s. It had lost that round before as well: 1.2 s among 100 machines.
+We suspect the hand-over after a slow build, but did not trace it.
 
 Two other ways were not tried. Opening the rows over several heights would change the roots of every network that has been launched. Making the tree ahead would need a second path to the same root, and the votes decide its first rows.
 
