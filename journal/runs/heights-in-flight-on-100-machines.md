@@ -172,3 +172,10 @@ The run of c8097a9a has a verdict: no wrong answer, and limits missed. The relea
 **`quarter-million.json` fails.** The network settled 208,000 a second, at 22 µs each. Heights then held about 120,000 transactions and took 500 ms to build, so the proposer's serial build is the limit, at 4 µs a transaction.
 The rest was refused as overload: a tenth of `peak` went unanswered, and its median wait was 2.3 s. With a region killed the network settled 99,000. It never halted.
 The run has no verdict, since generators fell behind under the retries and their checker did not reach the last heights. It found no wrong answer up to there.
+
+## The fifth question
+
+Is the stall under withholding gone on real starved hosts? Its cause was inferred from one machine's steps and mended in fake time. The same cluster runs `onset.json` with the mend.
+
+And what does `national.json` do at its full size? One validator with 20 million accounts settles 68,000 to 94,000 of its 100,000 payments a second, so we expect it to miss its limits.
+But only 100 machines show whether every answer stays right when real payments, a paged state, a backlog, faults and a wipe meet. If the backlog leaves it without a verdict, it runs once more at a rate that the machines can carry.
