@@ -101,4 +101,7 @@ With no faulty peer the last two columns are 0.6, 0.8. The following were tried 
 **Cost.** A validator that is both starved and on a full link may ask for about three more pieces a second, and for batches that are on their way. No scene has both.
 A node that does not know itself to be starved still waited 3 to 4 s in about 7 of 2,000 draws, so the test bounds the mean of its 20.
 
-**The rounds after.** Once that validator was level, round 0 of the next height waited about 1.4 s, presumably for the withholders' prevotes. After a height of three rounds no key precommits a block there, so that wait is now skipped: `TestNoPrevoteIsWaitedForInARoundThatTheKeyHasGivenUp`.
+**On machines** the next run, of edc24b40, says little. One validator had not started, so with the withholders over a third of the power was out, and the chain stood once they kept their precommits back.
+In the 5 s before that, a starved validator that trailed by 3 s drew level with no gap over 0.7 s.
+
+**The rounds after.** In the run that stalled for the replay, once that validator was level, round 0 of the next height waited about 1.4 s, presumably for the withholders' prevotes. After a height of three rounds no key precommits a block there, so that wait is now skipped: `TestNoPrevoteIsWaitedForInARoundThatTheKeyHasGivenUp`.

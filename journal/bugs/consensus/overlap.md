@@ -76,3 +76,13 @@ It is harsher than the workload, whose quorum has no spare for only a sixth of t
 
 No round failed in the runs that we traced. The tail is now bundles. Leaving an application out changes the transcript, and so the legs of every other, which must be confirmed again. A proposer behind a slow link has no time for that, so such a height runs no bundle. More time gained nothing, since every other wait grows with it.
 The first stall after a quiet spell still fails a round, so the test of the known issue still fails.
+
+## Caution beside starved machines
+
+**Open.** On 100 machines at edc24b40, `onset.json` had a p99 of 6,550 ms with a third paused, and 11,800 for bundles. The run before had 1,240.
+Proposers counted 41 cautious builds in that phase's 46 heights, and none in the run before. Most builds took 300 to 900 ms where the usual is 30, and each began only when the last had ended.
+
+A cautious build waits for a quorum's reports, which with a third away means those of nearly every starved machine. We infer that it then left their slowest applications out, and so kept the bundles waiting.
+The records do not say who had claimed a stall. A host that freezes for a second stalls a step on a validator that is not strained, and among 100 that happens often.
+
+Nothing was tried. A validator could claim a stall only if its other applications went on meanwhile, which would leave out a frozen host.
