@@ -86,3 +86,12 @@ A cautious build waits for a quorum's reports, which with a third away means tho
 The records do not say who had claimed a stall. A host that freezes for a second stalls a step on a validator that is not strained, and among 100 that happens often.
 
 Nothing was tried. A validator could claim a stall only if its other applications went on meanwhile, which would leave out a frozen host.
+
+## A host's pause passed for a stall
+
+On [100 machines](../../runs/heights-in-flight-on-100-machines.md#the-fifth-answer) a host stopped one validator for about a second in calm, in the middle of a step of the ledger. Seven seconds later a third was paused, and for the whole pause all proposers were cautious.
+Builds took 400 to 900 ms where they had taken 30, bundles queued up, and the p99 was 6,550 ms. In a run without caution it was 1,240. Every validator that wakes from a pause could tell of such a stall too.
+
+Caution cannot help then, since the whole voter was away and not one of its copies. So a step no longer counts if the node's own timer of half a second came a quarter of a second late meanwhile.
+`TestAStepIsNoStallIfTheWholeNodeStoodStill` has the rule. It has not run on 100 machines, and a host that stops only some of a machine's cores can still set caution off.
+To wait for a second stall was the other option. But each validator has few, so real ones would then fail rounds for much longer.
