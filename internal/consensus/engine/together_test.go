@@ -122,6 +122,7 @@ func TestAValidatorThatCannotBeGreetedStillStopsAJointFailBack(t *testing.T) {
 		a.useFormat(genesis.Format4)
 		firsts := a.failOver(2)
 		a.seats[2].plug.services.Delete(wire.AskTopic)
+		time.Sleep(8 * time.Second)
 		for i, first := range firsts {
 			a.moveTo(i, first)
 		}
@@ -129,7 +130,7 @@ func TestAValidatorThatCannotBeGreetedStillStopsAJointFailBack(t *testing.T) {
 	})
 }
 
-func TestALiarsAskTakesNoRecord(t *testing.T) {
+func TestALiarsReminderTakesNoRecord(t *testing.T) {
 	t.Parallel()
 	const liar = 3
 	inFencedArena(t, 0, func(t *testing.T, a *arena, s *seat) {
@@ -139,7 +140,8 @@ func TestALiarsAskTakesNoRecord(t *testing.T) {
 		forged.Height += 100
 		a.start(0)
 		for _, shown := range []signer.Statement{own, forged, resign(a.roster, liar, forged)} {
-			must.Get(p.Call(t.Context(), 0, wire.AskTopic, wire.Ask{Turn: wire.Turn{Height: 1}, Witnessed: &shown}.Append(nil)))
+			p.Send(0, wire.RemindTopic, shown.Append(nil))
+			time.Sleep(2 * repairTick)
 		}
 		if a.start(1, 2); s.voter.signer.Record().Lost || !a.advancesWithin(time.Second) {
 			t.Error(s.Status().Reason)

@@ -68,10 +68,13 @@ Tests showed both, and they are closed.
 A tester then forked the chain in three runs of three, although the rest ran throughout. They had moved to other ports while the spares ran. The first machines found the old ports closed, and signed after 1.7 s.
 The rest had dialled them in time, but only a node's own dial counted, and only an answer could show a spare.
 
-A peer that has been heard within a second is now not stopped. And each ask shows its receiver's latest vote, which costs about 170 bytes, and which a node checks only while it is starting.
+A peer that has been heard within a second is now not stopped. And in each second of a halt a validator pushes to every peer that peer's latest vote, which a node checks only while it is starting.
 To wait for as long as a peer keeps asking would have let one liar halt the chain. A certificate would need the charters that the first machine lacks, and a stint would only make its start a reboot, which five sixths survive alone.
 
-The same script then signed nothing twice, in one run. `TestAValidatorThatCannotBeGreetedStillStopsAJointFailBack` and `TestAPeerThatHasMovedAndDialsIsNotStopped` fail without the two changes.
+At first that vote went with each ask. The script passed, and forked again in three runs of three once the first machines started 8 s after the spares had stopped. A peer that cannot dial sends nothing, so it seems down, and is not asked.
+Asking those too passed its test and still forked on real processes: the mesh refuses such a call, which the test's network did not. Only a push gets through.
+
+`TestAValidatorThatCannotBeGreetedStillStopsAJointFailBack` and `TestAPeerThatHasMovedAndDialsIsNotStopped` fail without the two changes.
 A peer that has both moved and changed its keys is refused, and so still looks stopped.
 
 ### Trying to end it outright

@@ -65,7 +65,7 @@ func FuzzProposal(f *testing.F) {
 func FuzzTurn(f *testing.F) { fuzz(f, Turn{Height: 3, Round: 1}, ParseTurn, func(*testing.T, Turn) {}) }
 
 func FuzzAsk(f *testing.F) {
-	ask := Ask{Turn: Turn{Height: 3}, ValidRound: -1, Proposal: block, Stint: &Stint{Number: 5}, Witnessed: &vote}
+	ask := Ask{Turn: Turn{Height: 3}, ValidRound: -1, Proposal: block, Stint: &Stint{Number: 5}}
 	ask.Prevotes.Add(17)
 	fuzz(f, ask, ParseAsk, func(_ *testing.T, a Ask) { a.Prevotes.Has(format.MaxValidators - 1) })
 }
