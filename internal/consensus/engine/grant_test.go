@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"slices"
 	"testing"
@@ -111,8 +110,7 @@ func TestASecondFirstProposalIsProvenByItsGrant(t *testing.T) {
 			t.Fatalf("it reports %+v", caught)
 		}
 		for _, half := range caught[0].Proof {
-			if !ed25519.Verify(half.Key, half.Message, half.Signature) || !bytes.Contains(half.Grant.Message, half.Key) ||
-				!ed25519.Verify(s.keys[proposer].Public().(ed25519.PublicKey), half.Grant.Message, half.Grant.Signature) {
+			if half.Grant == nil || !half.proves(s.keys[proposer].Public().(ed25519.PublicKey)) {
 				t.Errorf("%+v proves nothing of the consensus key", half)
 			}
 		}
