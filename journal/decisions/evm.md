@@ -94,7 +94,7 @@ A profile of a running instance at 22,900 transfers a second refuted that guess.
 | A worker that met a recovery under way waited for it, which can keep two in step for a whole envelope. | It takes the next transaction. | Not measurable there, since the host was taking a third of the cores. |
 | The gateway scanned the padding for each transaction, and looked up hashes that no block could have. | It does neither. | These were 3% and 6% of its profile. The rate did not change beyond the noise. |
 
-With all four and 50 ms blocks, [the rate](../../docs/performance.md#evm-instances) on the EPYC is 24,500 to 29,600, where it had been 21,000 to 21,600 with 125 ms blocks. One run of three is below the goal.
+With all four and 50 ms blocks, [the rate](../runs/figures-until-2877b42a.md#evm-instances) on the EPYC is 24,500 to 29,600, where it had been 21,000 to 21,600 with 125 ms blocks. One run of three is below the goal.
 A validator is 3.4 times as fast as geth's best run, or more. With its gateway on the same cores it is 2.2 to 2.9 times as fast as geth with a block each second, and 1.9 in the one pair with blocks on demand.
 The gateway and the instance each recover every sender, which is half of their CPU. A quicker recovery is the next step.
 

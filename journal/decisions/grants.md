@@ -43,7 +43,7 @@ So the quiet heights, the memo's note of prevotes, the alarm for two polkas and 
 | The same, with every file in memory | 210/254, 207/256, 215/262 | 217/262, 224/280 |
 
 The goal is a p99 at most a quarter higher with such signers. With the files in memory it is 3% and 9% higher. On the shared disk the six pairs of the finished code range from far lower to 42% higher, and two of them miss the goal,
-but local keys alone vary by more than that. **So the goal holds without the disk's noise, and has yet to be measured on a quiet disk.** The median rises by 3 to 17 ms in the six pairs whose local run had no stall, and a height takes about 69 ms in place of 56.
+but local keys alone vary by more than that. **So the goal holds without the disk's noise.** It later held [on a disk of its own, at 30,000 a second](../runs/peak-signers-and-first-version.md#steadyjson). The median rises by 3 to 17 ms in the six pairs whose local run had no stall, and a height takes about 69 ms in place of 56.
 The host stole a quarter of the time in the run of 2,820 ms, and the cause of the 960 was not traced. Three runs are missing because their time on those cores ran out.
 
 A restart forfeits the granted keys for up to 11 heights. After a restart of all, each of those takes a second round: 200 ms in place of 50. Keeping the key in the memo would spare that, but would put it in a file again.

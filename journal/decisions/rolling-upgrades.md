@@ -31,5 +31,22 @@ Every payment is between the same two accounts. There is one run of each rate.
 | 75,000 | 47,000 | 304 | 3,871, 3,109, 1,750 | 0 |
 | 100,000 | 64,000 | 375 | 4,220, 8,797, 23,919 | 0 |
 
-So this setting peaks near 60,000 a second, and neither there nor beyond it did receipts pause for half a second. We did not find what limits it. `trial` reaches over twice that on a quiet machine, and no upgrade has rolled at such a rate.
+So this setting peaks near 60,000 a second, and neither there nor beyond it did receipts pause for half a second. We did not find what limits it.
 Six earlier runs on 32 quiet cores, at 50,000 a second or less, had a longest gap of 173 ms.
+
+## At the peak
+
+We had suspected the test's single client. But it was the busy machine: unchanged, with `-threads 6` on 32 EPYC cores of its own, the test settles as much as [`trial` does at its peak](../runs/peak-signers-and-first-version.md#the-peak).
+The first three runs were of c8097a9a, and the others of 17de5453. Every run is here. All passed, and no payment failed.
+
+| Offered a second | Settled | Longest gap, ms | p99 while rolling, going back and passing the format, ms | Slowest, ms | Seconds that cores waited for the host |
+|---|---|---|---|---|---|
+| 100,000 | 98,611 | 206 | 937, 280, 194 | 970 | 18 |
+| 140,000 | 137,581 | 229 | 832, 397, 208 | 864 | 0 |
+| 170,000 | 166,125 | 252 | 1,786, 1,614, 222 | 2,073 | 0 |
+| 200,000 | 190,279 | **934** | 2,887, 8,741, 10,983 | **112,232** | 20 |
+| 240,000 | 208,627 | 212 | 3,534, 4,384, 8,763 | 21,751 | 1 |
+| 200,000 | 193,768 | 152 | 1,601, 963, 260 | 3,626 | 21, with the next |
+| 220,000 | 200,942 | 211 | 1,269, 1,851, 2,641 | 8,861 | |
+
+In the fourth run the last stage took two minutes, where it usually takes 10 to 15 s. It ends once every node is ready, so probably one that had fallen behind had no time to spare for catching up. Its logs were not kept.
