@@ -65,7 +65,7 @@ Tests showed both, and they are closed.
 
 ### The rest had moved
 
-A tester then forked the chain in three runs of three, although the rest ran throughout. They had moved to other ports while the spares ran. The first machines found the old ports closed, and signed after 1.7 s.
+A model-run test then forked the chain in three runs of three, although the rest ran throughout. They had moved to other ports while the spares ran. The first machines found the old ports closed, and signed after 1.7 s.
 The rest had dialled them in time, but only a node's own dial counted, and only an answer could show a spare.
 
 A peer that has been heard within a second is now not stopped. And in each second of a halt a validator pushes to every peer that peer's latest vote, which a node checks only while it is starting.
