@@ -165,7 +165,7 @@ The run of c8097a9a has a verdict: no wrong answer, and limits missed. The relea
 
 - **Heights took 127 ms throughout the calm,** since some host always lagged. So on such hosts the rule costs what short heights had gained in calm, about 40 ms of the p99, and undoes their loss at a pause's onset.
 - **`withhold`.** The quorum needed a validator whose host took 64% of its time, and had just frozen it for 2.4 s. It had every certificate, but its replay stood idle twice for 3 s while nothing committed. Once it was level, the long timeouts of round 3 cost 1.6 s more.
-  We first blamed its wait for the lanes. The cause was [the pull scheduler's single spare copy](../decisions/pull-scheduler.md), which sat at a silent peer.
+  We first blamed its wait for the lanes. A scene in fake time showed [the pull scheduler's single spare copy](../decisions/pull-scheduler.md), which sat at a silent peer.
 - **`paused`** has its p99 from two seconds in which one starved and needed host took up to 0.8 s to execute a height.
 - **`waking`** has its p99 from two heights. Two such hosts took 0.7 s for them, just as 30 woken validators began to fetch.
 
@@ -179,3 +179,41 @@ Is the stall under withholding gone on real starved hosts? Its cause was inferre
 
 And what does `national.json` do at its full size? One validator with 20 million accounts settles 68,000 to 94,000 of its 100,000 payments a second, so we expect it to miss its limits.
 But only 100 machines show whether every answer stays right when real payments, a paged state, a backlog, faults and a wipe meet. If the backlog leaves it without a verdict, it runs once more at a rate that the machines can carry.
+
+## The fifth answer
+
+**The stall under withholding is not gone, and `national.json` collapses.** The three runs took 303 core-hours, which nearly ended the budget, so `bad-day.json` never ran on 100 machines. None had a wrong answer, and none has a verdict.
+[The performance page](../../docs/performance.md#100-validators) has the figures of both runs of `onset.json`. The median machine lost 11 to 14% of its time in calm.
+
+### The first run of `onset.json`, at edc24b40
+
+- **We gave the start too little notice,** and one starved validator missed it. With its 0.8% of the power and the withholders' 32.6%, over a third was out, so the chain rightly stood for 16 s. That phase tests nothing.
+- **`paused` had a p99 of 6,550 ms,** since [a host's pause had passed for a stalled copy](../bugs/consensus/overlap.md#a-hosts-pause-passed-for-a-stall). We mended that at once.
+
+### `national.json`, at edc24b40
+
+It ran with `--state-memory-mib 3072`, since the default [settles only 40,000 a second](national-on-one-machine.md). The slowest machine needed 140 s to prepare its 20 million accounts.
+
+| Phase | Settled a second | p50 in s | Answered | A build, in ms | A height, in ms | CPU, µs a transaction |
+|---|---|---|---|---|---|---|
+| Calm | 77,000 | 4.7 | 79% | 368 | 588 | 50 |
+| A third paused | 2,900 | never | 41% | 2 | 2,854 | 475 |
+| They wake | 44,000 | never | 38% | 1,092 | 1,251 | 97 |
+| A third withholds | 56,000 | 27 | 61% | 689 | 999 | 78 |
+| An application stalls | 55,000 | never | 50% | 704 | 941 | 82 |
+| A validator is wiped | 56,000 | 22 | 71% | 993 | 1,176 | 82 |
+
+It missed every limit from the start. A real payment costs 50 to 80 µs, so the rate needs five to eight of a validator's eight cores, and the starved machines did not have them. The last of them was 11 s behind in calm, and the pause made the quorum wait for them.
+The door refused the excess, and clients gave up after their last attempt. The wiped validator rejoined after 88 s.
+
+Generators fell behind in two phases, and lookups of old receipts timed out in the audit. Either denies a verdict, so we ended the audit after 160 s and spent the rest of the budget on the main job. The run at a lower rate was not made.
+
+### The second run of `onset.json`, at df6871da
+
+No build was cautious, and the kill and its return met their limits. `paused` had 1,710 ms, with every vote waiting for a starved machine.
+
+**`withhold` stood for 12.8 s at one height.** The quorum needed a validator whose host took 68% of its time, and which was 57 heights behind. It began a jump 2 s into the halt, and was whole at the tip after 4.
+It then needed 7.5 s more to prevote, and logged that the proposal's data was still being fetched.
+
+**A wrong guess.** We took the first stall's cause, which a scene in fake time had reproduced, for the only one. The common condition is a starved validator that is seconds behind when a fault makes it needed. Three earlier builds had 8,850, 1,180 and 2,640 ms in this phase.
+The release has it less often, probably since its starved voters skip signatures and so trail less.

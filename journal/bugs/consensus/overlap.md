@@ -77,21 +77,11 @@ It is harsher than the workload, whose quorum has no spare for only a sixth of t
 No round failed in the runs that we traced. The tail is now bundles. Leaving an application out changes the transcript, and so the legs of every other, which must be confirmed again. A proposer behind a slow link has no time for that, so such a height runs no bundle. More time gained nothing, since every other wait grows with it.
 The first stall after a quiet spell still fails a round, so the test of the known issue still fails.
 
-## Caution beside starved machines
-
-**Open.** On 100 machines at edc24b40, `onset.json` had a p99 of 6,550 ms with a third paused, and 11,800 for bundles. The run before had 1,240.
-Proposers counted 41 cautious builds in that phase's 46 heights, and none in the run before. Most builds took 300 to 900 ms where the usual is 30, and each began only when the last had ended.
-
-A cautious build waits for a quorum's reports, which with a third away means those of nearly every starved machine. We infer that it then left their slowest applications out, and so kept the bundles waiting.
-The records do not say who had claimed a stall. A host that freezes for a second stalls a step on a validator that is not strained, and among 100 that happens often.
-
-Nothing was tried. A validator could claim a stall only if its other applications went on meanwhile, which would leave out a frozen host.
-
 ## A host's pause passed for a stall
 
-On [100 machines](../../runs/heights-in-flight-on-100-machines.md#the-fifth-answer) a host stopped one validator for about a second in calm, in the middle of a step of the ledger. Seven seconds later a third was paused, and for the whole pause all proposers were cautious.
+On [100 machines](../../runs/heights-in-flight-on-100-machines.md#the-fifth-answer) a host stopped one validator for about a second in calm, in the middle of a step of the ledger. Seven seconds later a third was paused, and 41 of the pause's 46 builds were cautious. The records do not say who claimed a stall, but no other running validator had a step that long.
 Builds took 400 to 900 ms where they had taken 30, bundles queued up, and the p99 was 6,550 ms. In a run without caution it was 1,240. Every validator that wakes from a pause could tell of such a stall too.
 
 Caution cannot help then, since the whole voter was away and not one of its copies. So a step no longer counts if the node's own timer of half a second came a quarter of a second late meanwhile.
-`TestAStepIsNoStallIfTheWholeNodeStoodStill` has the rule. It has not run on 100 machines, and a host that stops only some of a machine's cores can still set caution off.
+`TestAStepIsNoStallIfTheWholeNodeStoodStill` has the rule. The next run on those machines had no cautious build, and a p99 of 1,710. But a host that stops only some of a machine's cores can still set caution off.
 To wait for a second stall was the other option. But each validator has few, so real ones would then fail rounds for much longer.
