@@ -105,3 +105,7 @@ A node that does not know itself to be starved still waited 3 to 4 s in about 7 
 In the 5 s before that, a starved validator that trailed by 3 s drew level with no gap over 0.7 s.
 
 **The rounds after.** In the run that stalled for the replay, once that validator was level, round 0 of the next height waited about 1.4 s, presumably for the withholders' prevotes. After a height of three rounds no key precommits a block there, so that wait is now skipped: `TestNoPrevoteIsWaitedForInARoundThatTheKeyHasGivenUp`.
+
+**Withholding still stalls.** At df6871da4, with all 100 present, its p99 was 15,900 ms, and one height took 12.8 s. The needed validator was 57 heights behind, and took 4 s to jump and to restore its applications.
+It then ran only three verifications in the whole phase, of 2.1 s together, so most of the rest went on rounds' timeouts. It prevoted nil in two rounds, the second time after about 1.2 s of waiting for the locked block's data.
+We infer that each nil completed a quorum of prevotes, after which the others waited for the withholders'. Two mends are untried: to fetch a valid block's data without a proposal, and to send no nil while that fetch goes on.

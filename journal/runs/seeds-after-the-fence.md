@@ -45,3 +45,19 @@ About 7,000 further seeds at 67333106 found two bugs: [a halt after a power loss
 At b5474325, with those fixes, **30,000 new seeds all passed:** 750148601 to 750164800, 500225201 to 500233600, 10015841 to 10021120, and 120 with turnover. In the engine, only the memory of `Engine.Seconded` has changed since.
 
 On real processes at 8aac5e6a, K44's fail-back, leads-1 and leads-2 each passed 5 of 5, and `handover-chaos` with `WITH_6=1` passed on seeds 201 to 205.
+
+## Seeds above 725 million, with heights of 50 ms
+
+| Commit | New seeds | Failed |
+|---|---|---|
+| 83abbd261 | 725000001 to 725000600 | None |
+| Just before d90fa0d7a, with its changes | 725000601 to 725001000 | None |
+| 1c912ce49 | 725001001 to 725003800, and 200 each from 750001001 and 875001001 | None |
+| c2abdc881 | 725003801 to 725005800 | 725005139 |
+| 7808813b5 | 725007001 to 725007800 | 725007656, 725007735 |
+
+**All three are open.** Each was replayed once, and the causes are read from its story.
+
+- **725005139** is a fault of the simulation. Its operator asks for the status of a node whose engine is not yet open, and the process panics in `isAQuorumThatAwaitsTheFaulty`.
+- **725007735.** Two keys that are a quorum together are recovered beside a silent validator, 13 s into the calm. Eleven seconds after their recovery they still wait their 15 s for it, and the limit of 30 s has passed.
+- **725007656.** A wiped node imports its applications at height 317, and so must fetch the results of height 274. Both peers prune that height within a second, and the node still calls the transaction pending half a second later. We did not see whether it then says that it is pruned.
