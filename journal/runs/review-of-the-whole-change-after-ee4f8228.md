@@ -77,3 +77,23 @@ The changelog's costs had five of the seven weaker promises [that the third read
 2. **The exception for a leap covers more.** An application now also leaps on its pace alone, and its node then lacks reads that a replay would have brought back.
 3. **More starts count as a reboot:** one without `signer/stints.*`, and some by a key that still owes its fence.
 4. **A member with a scope** trusts a third's node keys. The upgrade steps said so, and the costs did not.
+5. **Beside starved machines, a third that fails can cost more than it did.** The known issues have the figures.
+
+## The last changes, from 83abbd26 to 7808813b
+
+The reader went through every changed line of the node's code for a wrong answer or a loss, and found none. That covers the pruning of spent batches, the waits and reminders of a joint fail-back, the line of proposers, the quota of costly bundles, the founders' allowance, and what counts as a stall. It ran none of this, and only skimmed the changes to `trial`'s command line.
+Reading is weak evidence here: while it read, other runs found seeds of the simulation that fail, which this entry does not judge.
+
+| Changed test | Verdict | Reason |
+|---|---|---|
+| `TestEquivocatorIsCaught`, `TestASecondFirstProposalIsProvenByItsGrant` | As strict | The first failed by chance when the proof was of a first prevote. It now accepts a granted key, if the consensus key has signed a grant that names it. |
+| `TestKeysThatOwnNothingCannotFillAValidatorsMemory` | As strict as in `ee4f8228` | Only under the race detector does it drop the kit's ballast. The plain run and the limit are unchanged. |
+| `TestADiskThatHistoryHasFilledIsMendedByALowerRetention` | As strict | It fills the disk again, so that the fault lasts. |
+| `TestTheStatusOfAValidatorWithRetiredKeysSaysSo` | As strict | It waits for the refusal of the node's own connection, and demands the same status. |
+| `TestValidatorsThatFailBackTogetherWaitForTheRest` | Stricter | It has two more cases, and watches for votes half a second longer. |
+| `TestAValidatorThatCannotBeGreetedStillStopsAJointFailBack`, `TestALiarsReminderTakesNoRecord` | As strict | Both are new in this stretch. The first now starts the machines 8 s late, which is the case that had forked on real processes, and no longer at once. The second follows the message to its new topic. |
+| The two tests of a replay's pace | Follow | A leap needs 10 s of replay, and needed one. A new test demands that. |
+| The audit's liar that says nothing commits | As strict | It has a new staging, with the same rule and the same 14 s. Its author reports that it still catches the old bug. |
+| The audit's other checks | As strict | Their new exceptions apply only to transactions with times or keys and to proofs of heights, which it did not send before, and which have checks of their own. |
+| The gate | As strict | It plans no runs under the race detector for the one file of tests that such builds leave out. |
+| The arena, and all other changed tests | As strict | They take a lock, log more, or have further cases. |
