@@ -149,6 +149,22 @@ func TestALiarsReminderTakesNoRecord(t *testing.T) {
 	})
 }
 
+// The second of the two has only been restarted, and goes on once the first does.
+func TestARecoveryWaitsForASilentValidatorThatIsNamedAsGoneAsForAStoppedOne(t *testing.T) {
+	t.Parallel()
+	const gone = 2
+	inArena(t, 0, []int64{5, 4, 3}, func(t *testing.T, a *arena) {
+		a.start(0, 1, gone)
+		must.Get(a.seats[0].Await(t.Context(), 5))
+		a.stop(0, 1, gone)
+		a.setCut(func(from, _ int) bool { return from == gone })
+		check(t, signer.Recover(a.seats[0].fs, "signer", []int{gone}))
+		if a.start(0, 1); !a.advancesWithin(witnessPatience-time.Second) || len(a.twice) > 0 {
+			t.Errorf("it says %q, or has signed %d times again", a.seats[0].Status().Reason, len(a.twice))
+		}
+	})
+}
+
 func TestOnlyARestartOfSeveralBesideAnAbsentValidatorWaits(t *testing.T) {
 	t.Parallel()
 	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {

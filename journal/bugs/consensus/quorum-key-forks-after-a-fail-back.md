@@ -73,9 +73,15 @@ To wait for as long as a peer keeps asking would have let one liar halt the chai
 
 At first that vote went with each ask. The script passed, and forked again in three runs of three once the first machines started 8 s after the spares had stopped. A peer that cannot dial sends nothing, so it seems down, and is not asked.
 Asking those too passed its test and still forked on real processes: the mesh refuses such a call, which the test's network did not. Only a push gets through.
+With that, the tester's script signed nothing twice in six runs of six, with gaps of up to 20 s and with a reboot.
 
 `TestAValidatorThatCannotBeGreetedStillStopsAJointFailBack` and `TestAPeerThatHasMovedAndDialsIsNotStopped` fail without the two changes.
 A peer that has both moved and changed its keys is refused, and so still looks stopped.
+
+### A recovery waited for those that were named as gone
+
+Seeds 352 and 725007735 failed for want of progress. In both the operator had just run `recover-signer --gone`, and the key then waited another 15 s for the validators that it named.
+They now count as stopped in that run, so it waits 1 s. Both seeds pass with that, and `TestARecoveryWaitsForASilentValidatorThatIsNamedAsGoneAsForAStoppedOne` fails without it.
 
 ### Trying to end it outright
 
