@@ -24,11 +24,16 @@ func TestRoundsHaveTimeForTheFoundersRowsUntilTheyAreOpen(t *testing.T) {
 		}
 		c := newCluster(t, g)
 		waits := func(height format.Height) budget.Round {
-			return budget.For(budget.Measures{Trip: linkDelay, Work: c.nodes[0].Work(height, 0, 0)}, 0)
+			return budget.For(budget.Measures{Trip: linkDelay, Work: c.nodes[0].Work(height, 2, 2)}, 0)
 		}
 		c.submitAs(keyFrom(100), []format.Leg{order.AdoptLeg(format.AddressOf(keyFrom(200)), nil)})
 		if w := waits(1); min(w.Build, w.Proposal, w.Results) < founders*slowestRow {
 			t.Errorf("the rows may take %v, and the waits are %+v", founders*slowestRow, w)
+		}
+		for round := range 2 {
+			if work := c.nodes[0].Work(1, round, round); work != 0 {
+				t.Errorf("round %d, which a launch may lose anyway, allows for %v of work", round, work)
+			}
 		}
 		m, usual := c.propose(0), budget.For(budget.Measures{Trip: linkDelay}, 0)
 		if c.votes(0, m); waits(2) != usual {

@@ -21,6 +21,9 @@ So a launch is still slow where the rows take longer than the allowance, as they
 **A first attempt** kept the allowance until the charter was applied. The next height then got the long waits too, lost its first round, and stood for 6 s. It had lost that round before as well: 1.2 s among 100 machines.
 We suspect the hand-over after a slow build, but did not trace it.
 
+**A second attempt** gave every round the allowance, and the table is of that. On a quiet machine 4 of 12 launches of `steady.json` then stood for 6 or 20 s, probably since each round that a launch loses anyway now took 6 s.
+So only rounds from the third on get it. The table was not measured again.
+
 Two other ways were not tried. Opening the rows over several heights would change the roots of every network that has been launched. Making the tree ahead would need a second path to the same root, and the votes decide its first rows.
 
 Test: `TestRoundsHaveTimeForTheFoundersRowsUntilTheyAreOpen`.
