@@ -97,3 +97,7 @@ Reading is weak evidence here: while it read, other runs found seeds of the simu
 | The audit's other checks | As strict | Their new exceptions apply only to transactions with times or keys and to proofs of heights, which it did not send before, and which have checks of their own. |
 | The gate | As strict | It plans no runs under the race detector for the one file of tests that such builds leave out. |
 | The arena, and all other changed tests | As strict | They take a lock, log more, or have further cases. |
+
+Two mends followed, and the reader found no wrong answer or loss in either.
+A recovery now waits 1 s, and no longer 15, for a validator that its operator has named as gone. The record drops those names when the recovery ends, so a later fail-back waits as before.
+The founders' rows get their allowance only from the third round. **So `TestRoundsHaveTimeForTheFoundersRowsUntilTheyAreOpen` demands less than when it was written,** earlier in this stretch. `ee4f8228` had neither the allowance nor the test.
