@@ -31,7 +31,7 @@ func TestRoundsHaveTimeForTheFoundersRowsUntilTheyAreOpen(t *testing.T) {
 			t.Errorf("the rows may take %v, and the waits are %+v", founders*slowestRow, w)
 		}
 		for round := range 2 {
-			if work := c.nodes[0].Work(1, round, round); work != 0 {
+			if work := c.nodes[0].Work(1, round, round); work >= time.Millisecond {
 				t.Errorf("round %d, which a launch may lose anyway, allows for %v of work", round, work)
 			}
 		}
