@@ -22,7 +22,7 @@ So a launch is still slow where the rows take longer than the allowance, as they
 We suspect the hand-over after a slow build, but did not trace it.
 
 **A second attempt** gave every round the allowance, and the table is of that. On a quiet machine 4 of 12 launches of `steady.json` then stood for 6 or 20 s, probably since each round that a launch loses anyway now took 6 s.
-So only rounds from the third on get it. The table was not measured again.
+So only rounds from the third on get it. The table was not measured again. Of six launches of four validators on a busy machine, five had a p99 of at most 3.3 s, and one crawled for over 20 s as before. **So it is only partly mended,** and stays a known issue.
 
 Two other ways were not tried. Opening the rows over several heights would change the roots of every network that has been launched. Making the tree ahead would need a second path to the same root, and the votes decide its first rows.
 
