@@ -56,8 +56,8 @@ On real processes at 8aac5e6a, K44's fail-back, leads-1 and leads-2 each passed 
 | c2abdc881 | 725003801 to 725005800 | 725005139 |
 | 7808813b5 | 725007001 to 725007800 | 725007656, 725007735 |
 
-**All three are open.** Each was replayed once, and the causes are read from its story.
+**Two are open.** Each was replayed once, and the causes are read from its story.
 
 - **725005139** is a fault of the simulation. Its operator asks for the status of a node whose engine is not yet open, and the process panics in `isAQuorumThatAwaitsTheFaulty`.
-- **725007735.** Two keys that are a quorum together are recovered beside a silent validator, 13 s into the calm. Eleven seconds after their recovery they still wait their 15 s for it, and the limit of 30 s has passed.
-- **725007656.** A wiped node imports its applications at height 317, and so must fetch the results of height 274. Both peers prune that height within a second, and the node still calls the transaction pending half a second later. We did not see whether it then says that it is pruned.
+- **725007735.** Two keys that are a quorum together are recovered beside a silent validator, 13 s into the calm. Eleven seconds after their recovery they still wait their 15 s for it, and the limit of 30 s has passed. That is [mended](../bugs/consensus/quorum-key-forks-after-a-fail-back.md#a-recovery-waited-for-those-that-were-named-as-gone).
+- **725007656.** A wiped node imports its applications at height 317, and so must fetch the results of height 274. Both peers prune that height within a second, and the node still calls the transaction pending half a second later. We did not see whether it then says that it is pruned. That word is dated at the height before the settlement, so it is late and not false.
