@@ -109,3 +109,8 @@ Besides the planted bugs and the tests of the package and the examples, all that
 | Others | 3 | Two have new names, and one tested the exchange of whole links. |
 
 That reader matched them by name and by commit, and relied on the [earlier](../runs/changed-tests-after-ee4f8228.md) [reviews](../runs/review-of-tests-for-heights-in-flight.md) for how strict each successor is.
+
+## The first run that passed
+
+At 5ea246f2 the gate passed: 3,393 tests, with 11 skipped. It took 1,365 s and 23,800 s of CPU beside other work that kept the load at 130 or more. The models, the planted bugs and the release all ran, and the tools were compiled afresh.
+That much CPU is 12.4 minutes of 32 cores, and the quiet tests leave most of them idle for three more. So the gate will miss its 15 minutes narrowly until a full run has passed.
