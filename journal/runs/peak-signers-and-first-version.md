@@ -19,7 +19,44 @@ Cells give p50 and p99 in ms, then µs of CPU for a transaction.
 | 6a6d630d | 30081 | 88 | 359 | 272, 1,045; 62.1 | 282, 470; 65.0 | 71 | passed |
 | With `--signer-ms 10` | 1492 | 87 | | 2,030, 6,800; 65.5 | 296, 420; 70.7 | 78 | passed |
 
-**Seed 24638 is not explained.** Its warmup had three heights in 15 s and settled nothing, and the network then worked off the backlog at 52,000 a second. The host was busy, but the pair after it lost over twice as much and did far better. Its logs were not kept.
+With seed 24638 the warmup had three heights in 15 s and settled nothing. The host was busy, but the pair after it lost over twice as much and did far better. So we ran the series again at 7808813b, and this time no run waited over 2 s for the host.
+
+| Build | Seed | Yardstick, µs | `warmup` | `measure` | Verdict |
+|---|---|---|---|---|---|
+| 09f6d9e | | 78 | 1,045, 1,640; 64.6 | 1,050, 1,610; 62.0 | passed |
+| 7808813b | 21031 | 72 | 220, 262; 54.3 | 220, 270; 56.4 | passed |
+| With `--signer-ms 10` | 10815 | 70 | 232, 282; 49.4 | 234, 280; 52.3 | passed |
+| 09f6d9e | | 72 | 980, 1,510; 58.6 | 980, 1,520; 55.5 | passed |
+| 7808813b | 17113 | 83 | 222, 272; 56.0 | 220, 262; 56.2 | passed |
+| With `--signer-ms 10` | 7078 | 78 | 233, 284; 50.7 | 232, 280; 50.9 | passed |
+| 09f6d9e | | 68 | 975, 1,510; 56.4 | 960, 1,500; 52.6 | passed |
+| 7808813b | 848 | 69 | 256, **6,200**; 45.5 | 214, 252; 49.0 | passed |
+| With `--signer-ms 10` | 30895 | 70 | **17,000, 21,500** | **990, 10,800**; 35.6 | **failed** |
+
+**So it was not the host.** We suspected [the time that rounds had just been given for the founders' rows](../bugs/execution/founders-outlasted-the-rounds.md), which makes a lost round cost 6 s. Launches alone (`--only warmup`) did not settle that, since none stalled with that allowance.
+
+| 7808813b, in turn | p99 of each launch |
+|---|---|
+| As it was | 268, 880, 270, 262, 464, 262, 440 |
+| Without the allowance | 298, 264, 260, 264, 262, 505, 262, 262, **2,860** |
+
+The last of those lost 20 rounds, on a quiet machine. Why a launch loses rounds there is not traced.
+
+108277fa gives the allowance only from the third round. It ran in turn with the release (e3f0f362, which has one fix), again without waiting for the host. All passed. Six launches are too few to show that the long stall is gone.
+
+| Build | Seed | Yardstick, µs | `warmup` | `measure` |
+|---|---|---|---|---|
+| The release | 28965 | 72 | 298, 414; 55.2 | 294, 390; 52.3 |
+| 108277fa | 329 | 72 | 217, 258; 51.2 | 218, 258; 53.5 |
+| With `--signer-ms 10` | 17473 | 67 | 232, 282; 49.5 | 230, 280; 47.6 |
+| The release | 14334 | 69 | 286, 368; 44.1 | 284, 366; 44.3 |
+| 108277fa | 29785 | 67 | 221, **815**; 51.1 | 216, 256; 50.5 |
+| With `--signer-ms 10` | 27065 | 74 | 233, 284; 49.8 | 232, 282; 50.1 |
+| The release | 30727 | 84 | 286, 368; 46.5 | 286, 368; 46.4 |
+| 108277fa | 3261 | 68 | 218, 258; 51.3 | 218, 260; 52.3 |
+| With `--signer-ms 10` | 2302 | 69 | 252, **2,960**; 53.6 | 235, 284; 53.6 |
+
+Remote signers add 9 to 10% to the p99, where a quarter is allowed.
 
 ## The peak
 
