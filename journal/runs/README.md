@@ -3,11 +3,13 @@
 <!-- Generated by journal/index. -->
 
 - [a-hundred-million-accounts](a-hundred-million-accounts.md): A hundred million accounts on one validator
+- [a-newcomers-walk](a-newcomers-walk.md): A newcomer's walk
 - [a-return-among-seven-machines](a-return-among-seven-machines.md): A return with 50 million accounts, among seven machines
 - [attack-on-followers-and-reads](attack-on-followers-and-reads.md): An attack on followers, past reads and the members' gate
 - [attack-on-signers-and-charter](attack-on-signers-and-charter.md): An attack on signers, the charter and the index
 - [attacks-on-the-core](attacks-on-the-core.md): Attacks on the core
 - [attacks-until-be37683](attacks-until-be37683.md): What each attack cost at be37683, and its tests
+- [audit-of-format-4](audit-of-format-4.md): The audit of format 4, and every promise's verdict
 - [audits-after-be37683](audits-after-be37683.md): The black-box audit after be37683
 - [audits-until-be37683](audits-until-be37683.md): Every promise, its verdict at be37683, and the audits until then
 - [bad-day](bad-day.md): What real machines said about the bad day
@@ -24,6 +26,7 @@
 - [every-file-of-a-home](every-file-of-a-home.md): Every file of a home, and every disk in turn
 - [every-workload-again](every-workload-again.md): The workloads again, at most three at a time
 - [every-workload](every-workload.md): The workloads' verdicts, and three versions in turn
+- [figures-until-2877b42a](figures-until-2877b42a.md): The published figures until 2877b42a
 - [first-version](first-version.md): The first version
 - [format-4-against-ee4f8228](format-4-against-ee4f8228.md): Format 4 against ee4f8228, on one machine
 - [growth](growth.md): Growth in a long run
@@ -37,10 +40,12 @@
 - [other-systems](other-systems.md): Megablock beside Fabric-X and Cosmos at be37683
 - [overload-and-one-gateway](overload-and-one-gateway.md): Overload, the highest rate and one gateway, on a quiet machine
 - [payments](payments.md): Payments at the full rate
+- [peak-signers-and-first-version](peak-signers-and-first-version.md): The peak of one machine, remote signers, and the first version
 - [quarter-million](quarter-million.md): A quarter of a million a second on 100 machines
 - [returns-on-hundred-machines](returns-on-hundred-machines.md): Where a returning validator's time went, on 100 machines
 - [review-of-tests-for-grants-and-short-heights](review-of-tests-for-grants-and-short-heights.md): A review of the tests that changed with grants and heights of 50 ms
 - [review-of-tests-for-heights-in-flight](review-of-tests-for-heights-in-flight.md): A review of the tests that changed with the heights in flight
+- [review-of-the-whole-change-after-ee4f8228](review-of-the-whole-change-after-ee4f8228.md): A review of the whole change after ee4f8228
 - [rush-again](rush-again.md): The door's workloads, after its late changes
 - [scripts-of-the-applications](scripts-of-the-applications.md): The scripts of the applications' finds, before and after
 - [seeds-after-be37683](seeds-after-be37683.md): Sweeps of the simulation before the second release

@@ -70,6 +70,7 @@
 - [three-ways-to-sign-twice](three-ways-to-sign-twice.md): Three narrow ways for an honest key to sign twice
 - [two-recoveries-missed-each-others-openings](two-recoveries-missed-each-others-openings.md): After a power loss of all, two validators waited for each other for good
 - [upgrade-after-going-back](upgrade-after-going-back.md): An upgrade after going back to an earlier release counted as a reboot
+- [used-up-line-passed-everybody](used-up-line-passed-everybody.md): A height that used up its line cost each later one of its term as many rounds
 - [vote-before-the-replay-is-synced](vote-before-the-replay-is-synced.md): A returning validator voted before it had synced what it replayed
 - [waits-that-never-grew](waits-that-never-grew.md): Round trips of 3 s halted consensus, because some waits never grew
 - [wiped-without-vouchers](wiped-without-vouchers.md): One validator that never vouched kept a wiped one out for good

@@ -23,6 +23,7 @@
 - [false-split](false-split.md): One faulty proposer could stage a split, to raise an alarm, keep bundles out or fill a disk
 - [first-report-was-the-liars](first-report-was-the-liars.md): A liar whose report came first could have a dissent name another transaction
 - [floods-from-fresh-keys](floods-from-fresh-keys.md): Floods of bundles from fresh keys made honest ones expire, or be refused
+- [founders-outlasted-the-rounds](founders-outlasted-the-rounds.md): The founders' rows outlasted the rounds
 - [free-legs-shut-out-changes-of-keys](free-legs-shut-out-changes-of-keys.md): One validator had most changes of keys refused
 - [full-table-shut-out-operators](full-table-shut-out-operators.md): A full table of rows shut out operators with offline keys
 - [held-megablocks-weigh-too-little](held-megablocks-weigh-too-little.md): Megablocks that were held for a lagging application counted for a small part of what they kept
