@@ -105,7 +105,7 @@ func (c *Chain) Serve(validator int, config *tls.Config) *Node {
 
 // ServeMembers starts a node that serves only its members, if it has any.
 func (c *Chain) ServeMembers(validator int, config *tls.Config, members map[string]api.Member) *Node {
-	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	listener := c.listen()
 	n := &Node{URL: "http://" + listener.Addr().String(), chain: c}
 	if config != nil {
 		n.URL = "https://" + listener.Addr().String()
@@ -136,6 +136,16 @@ func (c *Chain) ServeMembers(validator int, config *tls.Config, members map[stri
 	n.Handler = n.Server.Handler()
 	n.Stop = Go(c.t, func(ctx context.Context) error { return n.Server.Run(ctx, listener, n.Handler) })
 	return n
+}
+
+// listen returns a listener whose port no other is given before the test ends, since an idle connection stays on it.
+// All chains have the same keys and genesis, so a client would take another test's node there for the one that has stopped.
+func (c *Chain) listen() net.Listener {
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	for _, end := range []net.Conn{must.Get(net.Dial("tcp", listener.Addr().String())), must.Get(listener.Accept())} {
+		c.t.Cleanup(func() { _ = end.Close() })
+	}
+	return listener
 }
 
 // awaitIndex waits until a new index has the heights from before its start, which it adds in the background.
