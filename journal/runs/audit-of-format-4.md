@@ -3,7 +3,7 @@
 ## The question
 
 Do the promises hold on real processes under format 4 and heights of 50 ms? [The black-box audit](../../audit/README.md) had not run since either came, and knew nothing of what format 4 promises.
-The reader and tester was a model that had written none of the product. It had seven cores of a machine whose load stood between 170 and 550, so nothing here measures speed.
+The reader and tester was a model that had written none of the product. It had seven cores of a machine whose load stood between 160 and 550, so nothing here measures speed.
 
 ## The runs
 
@@ -11,9 +11,14 @@ All accepted P9 and P25, which [no program can keep](../../audit/PROMISES.md#kno
 
 | Commit | Took | Faults | Lies caught | Result |
 |---|---|---|---|---|
-| 83abbd26 | 25 min | 69, and 39 skipped | 107 of 115 | Failed, and out of time: its cores were shared with everything else. It showed one rule that was out of date, and the first sign of the leaps below. The other violations were a stray SIGHUP from our shell, a flood too starved to be refused, and a record that ended before the chain did. |
+| 83abbd26 | 25 min | 69, and 39 skipped | 107 of 115 | Failed, and out of time: its cores were shared with everything else. It showed one rule that was out of date, and the first sign of the leaps below. We put its other failures down to a stray SIGHUP from our shell, a flood too starved to be refused, and a record that ended before the chain did. |
 | 43d81199 | 20 min | 158, of which one was not staged | 151 of 151 | Failed on P49 and P50, by the leaps below. From here on its processes had priority on their cores. |
 | d3f3ebfd | 2 min | 21 kills, pauses, cuts and wipes of `equal` | 6 of 6 | No violation, after the mend of the leaps. The new staging of P63 passed three times by itself. |
+| 7808813b | 24 min | 157, and one skipped | 151 of 151 | **Out of time, and so no pass.** Only P9 and P25 broke, in 946,753 requests and 37,195 heights. The last fault, which is P63's, came after the audit's deadline. |
+| 7808813b | 1 min | That fault by itself | 1 of 1 | No violation. |
+| dc9e998c | 2 min | 11: a recovery, a restart, a reboot, P63's, and most of `bank` | 7 of 7 | No violation. It has two later changes of the product, to recoveries and to a launch's rounds. |
+
+So no single run has passed. We did not lengthen the deadline, and no run had the six free cores that the audit asks for.
 
 ## What changed in the audit
 
@@ -32,10 +37,10 @@ We did not excuse it in the audit. Since 2864c4eb a leap on pace needs ten secon
 | The rest | 2ad0f528 | d3f3ebfd | From bbbee112 on |
 |---|---|---|---|
 | Have moved, and the first machines start as the spares stop | 1 of 1 forked | 0 of 3 | 0 of 1 |
-| Have moved, and the first machines start 2 to 20 s later | 2 of 2 | 3 of 3 | 0 of 5 |
+| Have moved, and the first machines start 2 to 20 s later | 2 of 2 | 3 of 3 | 0 of 6 |
 | Have moved, and are paused for 3 s | Not run | 1 of 1 | Not run: it is within [the limit](../../docs/known-issues.md#limits) |
 | Have rotated their keys | 0 of 2 | Not run | 0 of 1 |
-| Are paused for 5 to 10 s, or not at all | 0 of 5 | Not run | 0 of 2 |
+| Are paused for 5 to 10 s, or not at all | 0 of 5 | Not run | 0 of 3 |
 
 We guessed that the first mend failed because the vote that it showed was of round 0. The cause was that nobody asks a peer that seems down, and one that cannot dial seems so after a second.
 
@@ -45,7 +50,7 @@ We guessed that the first mend failed because the vote that it showed was of rou
 
 ## The promises
 
-[PROMISES.md](../../audit/PROMISES.md) has each one's words. "Kept" holds for the staged faults of the last run that had them, and [the known exceptions](../../audit/PROMISES.md#known-to-be-broken) stand.
+[PROMISES.md](../../audit/PROMISES.md) has each one's words. "Kept" holds for the staged faults on 7808813b, and [the known exceptions](../../audit/PROMISES.md#known-to-be-broken) stand.
 
 | Promises | Verdict |
 |---|---|
@@ -71,11 +76,11 @@ We guessed that the first mend failed because the vote that it showed was of rou
 
 Each chain had been amended. Each line is one run, unless it says otherwise.
 
-- **Keys that are forgotten while their payments wait.** Twelve payments were ordered around an outage of the ledger that lasted 15 minutes, in which every validator was wiped twice and history was pruned. The command asked and retried about 460 times, with the deadline and without. None paid twice, and no verdict was false. Our first two tries staged nothing of the kind: one mixed two builds, and in the other the command had its keys remembered for days.
-- **Grants and terms.** In 54 faults the proposer of the moment was killed, paused or rolled back, also while the quorum needed it. None of 13,942 signatures conflicted, and the longest tenure was 3.2 s. So it was in 92 further faults, which included changes of keys, powers and the block interval, beside 43,864 payments.
+- **Keys that are forgotten while their payments wait.** Twelve payments were ordered around an outage of the ledger that lasted 15 minutes, in which every validator was wiped twice and history was pruned. The command asked and retried about 470 times, with the deadline and without. None paid twice, and no verdict was false. Our first two tries staged nothing of the kind: one mixed two builds, and in the other the command had its keys remembered for days.
+- **Grants and terms.** In 54 faults the proposer of the moment was killed, paused or rolled back, also while the quorum needed it. None of 13,942 signatures conflicted, and the longest tenure was 3.2 s. Nor did any conflict in 92 further faults, which included changes of keys, powers and the block interval, beside 43,864 payments.
 - **A forged way back.** An empty disk was given the whole, well-formed ledger of another chain with the same genesis. The node replaced it, and all 3,027 answers were the chain's.
 - **Freezes.** In 133 rounds of trades, 81 freezes, seizures and wipes, no frozen asset moved, and all money added up.
-- **Six scripts of faults in ee4f8228** showed none of them, on d3f3ebfd and on 7808813b.
+- **Six scripts of faults in ee4f8228** showed none of them, on d3f3ebfd, 7808813b and dc9e998c.
 
 ## Not tried
 
