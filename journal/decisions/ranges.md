@@ -117,3 +117,11 @@ A third, which left out the sync of history before the commit, was caught by non
 ## What is left
 
 - The ranges are hashed three times: when they come, at the last renewal, and when the pages are built.
+
+## The target moved for the last few ranges
+
+`TestAWipedCopyReturnsInLittleMoreThanItsStateDividedByItsLink` failed in 16 of 286 runs of its fastest link, with 1.33 to 1.36 times the floor where the usual is 1.18.
+That fetch ends just as its target is 32 heights old. If a few ranges were still missing then, the target moved, and all 512 had to be renewed, which took 4 s.
+
+Now the target waits twice as long while only a sixteenth of the ranges is missing. None of 391 runs then took over 1.23 times the floor, and the other six cases are as before.
+A first attempt waited for only 16 ranges, and still failed once in 400 runs.

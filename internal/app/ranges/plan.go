@@ -9,6 +9,8 @@ const (
 	drift = 32
 	// fewRanges come in about one round trip.
 	fewRanges = 16
+	// lastPart is the part of all ranges that counts as the last few.
+	lastPart = 16
 	// leastOpen missing ranges may be on their way however slowly they come.
 	leastOpen = 2
 )
@@ -22,6 +24,7 @@ type Want struct {
 // A Plan says what to keep of the ranges that a copy holds, and what to fetch next.
 //
 //  1. While any range is missing, the target follows the chain, so peers serve only heights that are cheap for them.
+//     For the last few of many it waits twice as long, since a move has all the others renewed.
 //  2. Meanwhile a range is renewed once it is half as old as the peers' logs reach, or sooner if ranges come late. So a fetch may outlast those logs.
 //     One missing range is always on its way, so renewals cannot take the whole link.
 //  3. Once none is missing the target stays, and the oldest ranges reach it first.
@@ -101,7 +104,7 @@ func (p *Plan) Next(newest format.Height) (_ Want, ok bool) {
 			oldest = part
 		}
 	}
-	if missing != nil && newest >= p.target+drift && (!p.expired || p.Left() > fewRanges) {
+	if missing != nil && newest >= p.target+drift && !p.staysForTheLast() {
 		p.target = newest
 	}
 	if oldest != nil && oldest.Value.height == p.target {
@@ -118,6 +121,12 @@ func (p *Plan) Next(newest format.Height) (_ Want, ok bool) {
 		return Want{}, false
 	}
 	return w, true
+}
+
+// staysForTheLast reports whether so few ranges are missing that the target should not move for them.
+func (p *Plan) staysForTheLast() bool {
+	left := p.Left()
+	return p.expired && left <= fewRanges || left <= len(p.parts)/lastPart && p.newest < p.target+2*drift
 }
 
 func (p *Plan) end(w Want) *holding {

@@ -11,4 +11,5 @@
 - [pooled-channel-of-a-bubble](pooled-channel-of-a-bubble.md): A test in fake time could crash a later test of its package
 - [replay-needed-only-two-peers](replay-needed-only-two-peers.md): A test demanded that a replay ask a peer which it did not need
 - [slow-seed-taken-to-spin](slow-seed-taken-to-spin.md): A slow seed of the simulation was taken to spin when it shared the machine with the tests
+- [stopped-nodes-port-went-to-another-test](stopped-nodes-port-went-to-another-test.md): A stopped node's port went to another test
 - [trial-disk-came-back-dead](trial-disk-came-back-dead.md): After a staged power loss, trial could mount the dead file system again
