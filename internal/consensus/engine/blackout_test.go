@@ -105,7 +105,7 @@ func TestAPowerLossOfAllEndsAlthoughTwoMissEachOthersOpenings(t *testing.T) {
 		a.start(0, 1, 2, 3)
 		must.Get(a.seats[0].Await(t.Context(), 3))
 		a.stop(0, 1, 2, 3)
-		a.withhold = func(from, to int, s signer.Statement) bool { return s.IsOpening() && from%2 == 1 && to%2 == 1 }
+		a.setWithhold(func(from, to int, s signer.Statement) bool { return s.IsOpening() && from%2 == 1 && to%2 == 1 })
 		a.reboot(0, 1, 2, 3)
 		for _, s := range a.seats {
 			honest, began := newResponder(s.Engine), time.Now()

@@ -226,7 +226,7 @@ func TestAKeyThatIsAQuorumByItselfTakesNoLossOfMemoryForAnAnswer(t *testing.T) {
 					}
 					a.moveTo(0, first)
 					time.Sleep(4 * witnessPatience)
-					if twice := slices.DeleteFunc(slices.Clone(a.twice), func(s signing) bool { return s.validator != 0 }); len(twice) > 0 || first.Newest() > 10 {
+					if twice := slices.DeleteFunc(a.signedTwice(), func(s signing) bool { return s.validator != 0 }); len(twice) > 0 || first.Newest() > 10 {
 						t.Errorf("it has come to height %d alone, and has signed %d times again", first.Newest(), len(twice))
 					}
 					if reason := first.Status().Reason; !strings.Contains(reason, "'megablock recover-signer --gone ") {
