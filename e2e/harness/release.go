@@ -17,6 +17,8 @@ var (
 	CharteredRelease = sync.OnceValues(func() (string, error) { return buildRelease("5083a1bdfafb1d40ac1d313d2ca65739e4187ccb") })
 	// Format3Release is the last before charter format 4.
 	Format3Release = sync.OnceValues(func() (string, error) { return buildRelease("ee4f8228038b8211f6a172c2b1418d31e3ea70d1") })
+	// Format4Release is the last before charter format 5, and the first from which a network rolls without a halt.
+	Format4Release = sync.OnceValues(func() (string, error) { return buildRelease("4d36357a78c13328994a204983dcf9d8c59ff0cb") })
 )
 
 func buildRelease(commit string) (string, error) {

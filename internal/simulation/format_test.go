@@ -26,6 +26,9 @@ func laterFormatOf(seed uint64) uint64 {
 	if format.Sum(binary.AppendUvarint(nil, seed))[1]%4 == 0 {
 		return genesis.Format3
 	}
+	if formatOf(seed) == changesTo3 {
+		return genesis.NextFormat(genesis.Format)
+	}
 	return genesis.NewestFormat
 }
 

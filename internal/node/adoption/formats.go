@@ -10,7 +10,8 @@ import (
 )
 
 // Declare keeps the chain's record of the newest format that this validator follows true, until ctx ends.
-// The council can pass a format only once a quorum has declared it. It sends nothing while the record is right.
+// The council can pass a format only once a quorum has declared it. It sends nothing while the record is right,
+// or while it could only repeat the format that is in force.
 func Declare(ctx context.Context, c Config, key func() ed25519.PrivateKey, declared func() order.Formats) {
 	var expiry format.Height // of the last declaration that was admitted
 	for c.Executor.Await(ctx, c.Executor.Height()+1) == nil {
@@ -18,7 +19,7 @@ func Declare(ctx context.Context, c Config, key func() ed25519.PrivateKey, decla
 		c.NodeKey = key()
 		charter := c.Book.At(height + 1)
 		slot := charter.Roster.SlotOf(format.AddressOf(c.NodeKey))
-		if slot < 0 || charter.Format < genesis.Format4 || height < expiry || declared().Of(slot) == genesis.NewestFormat {
+		if slot < 0 || charter.Format < genesis.Format4 || height < expiry || max(declared().Of(slot), charter.Format) == genesis.NewestFormat {
 			continue
 		}
 		var err error

@@ -70,7 +70,7 @@ function nanoseconds(duration: string): bigint {
   return terms.reduce((sum, [, integer, fraction = "", unit]) => sum + (BigInt(integer + fraction) * units[unit]) / 10n ** BigInt(fraction.length), 0n);
 }
 
-const newestFormat = 4n;
+const newestFormat = 5n;
 
 /** The tags of the additions that this client understands. It may skip any other, unless its tag is odd. */
 const knownTags = new Set<bigint>();
