@@ -63,34 +63,34 @@ func (a *assembler) add(tx *format.Tx, r format.Receipt) error {
 	return nil
 }
 
+// addLeg goes by the leg's events, which only the instance writes. Its call is the sender's, and may be anything.
 func (a *assembler) addLeg(tx *format.Tx, r format.Receipt, leg int) error {
-	call, err := format.ParseCall(tx.Call(leg, r.Outputs))
-	_, events := r.Outputs.Of(leg).Lists()
-	if err != nil || len(events) == 0 {
-		return errors.New("its leg is none of an EVM instance")
+	named, messages, ok := machine.Report(r.Outputs.Of(leg))
+	if !ok { // The kit's own methods, such as heed, make no block.
+		return nil
 	}
-	b, err := a.blockOf(events[0], r.Height)
+	b, err := a.blockOf(named, r.Height)
 	if err != nil {
 		return err
 	}
-	request, isRequest := machine.ParseRequest(call)
-	for i, event := range events[1:] {
-		run, ran := machine.Runs.Parse(event)
-		if !ran {
+	call := tx.Call(leg, r.Outputs)
+	parsed, _ := format.ParseCall(call)
+	for i, m := range messages {
+		if m.Run == nil {
 			continue
 		}
-		t := included{Run: run, Envelope: tx.ID, CumulativeGas: b.GasUsed + run.Gas, FirstLog: b.logs}
-		if isRequest {
-			t.Tx = types.NewTx(&types.DynamicFeeTx{ChainID: new(big.Int).SetUint64(a.chain), Nonce: run.Nonce, Gas: run.Gas, To: request.To, Data: request.Data})
-			t.Hash = crypto.Keccak256Hash(tx.ID[:], []byte{byte(leg)})
-		} else if i >= len(call.Args) {
-			return errors.New("it has more receipts than transactions")
-		} else if t.Tx, err = machine.Decode([]byte(call.Args[i].Data)); err != nil {
-			return err
-		} else {
+		t := included{Run: *m.Run, Envelope: tx.ID, CumulativeGas: b.GasUsed + m.Run.Gas, FirstLog: b.logs}
+		if t.Tx = sentAt(parsed, i); t.Tx != nil {
 			t.Hash = t.Tx.Hash()
+		} else {
+			request, ok := machine.ParseRequest(parsed)
+			if !ok { // It is a method of a later release.
+				request = machine.Request{To: new(common.Address), Data: call}
+			}
+			t.Tx = types.NewTx(&types.DynamicFeeTx{ChainID: new(big.Int).SetUint64(a.chain), Nonce: t.Run.Nonce, Gas: t.Run.Gas, To: request.To, Data: request.Data})
+			t.Hash = crypto.Keccak256Hash(tx.ID[:], []byte{byte(leg)})
 		}
-		logs, err := machine.UnpackLogs(run.Logs)
+		logs, err := machine.UnpackLogs(t.Run.Logs)
 		if err != nil {
 			return err
 		}
@@ -101,12 +101,17 @@ func (a *assembler) addLeg(tx *format.Tx, r format.Receipt, leg int) error {
 	return nil
 }
 
-// blockOf returns the block that a leg's first event names, which may be a new one.
-func (a *assembler) blockOf(event []byte, height format.Height) (*block, error) {
-	named, ok := machine.Blocks.Parse(event)
-	if !ok {
-		return nil, errors.New("its output names no block")
+// sentAt returns one of an envelope's transactions, or nil if the call is no envelope.
+func sentAt(call format.Call, i int) *types.Transaction {
+	if call.Method != "send" || i >= len(call.Args) {
+		return nil
 	}
+	tx, _ := machine.Decode([]byte(call.Args[i].Data)) // It has run, so it decodes.
+	return tx
+}
+
+// blockOf returns the block that a leg names, which may be a new one.
+func (a *assembler) blockOf(named machine.Block, height format.Height) (*block, error) {
 	if !a.begun {
 		a.begun, a.number, a.receipts = true, named.Number-1, named.Earlier
 	}

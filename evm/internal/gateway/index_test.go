@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"log/slog"
 	"net/http/httptest"
 	"testing"
 
@@ -32,13 +31,8 @@ func TestWhatABatchHasKeptSurvivesAPowerLossAfterItsAnswer(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			open := func(disk vfs.FS) *index {
-				x := must.Get(openIndex(disk, "", slog.Default()))
-				t.Cleanup(func() { must.Do(x.db.Close()) })
-				return x
-			}
 			disk := vfs.NewCrashableMem()
-			x := open(disk)
+			x := openTestIndex(t, disk)
 			s := newServer(Access{}, x.sync)
 			must.Do(s.rpc.RegisterName("test", keeper{x, evmtest.NewWallet("payer", 1)}))
 			web := httptest.NewServer(s)
@@ -46,7 +40,7 @@ func TestWhatABatchHasKeptSurvivesAPowerLossAfterItsAnswer(t *testing.T) {
 			defer s.rpc.Stop()
 			ask(web.URL)
 			kept := 0
-			for range scan[waiting](open(disk.CrashClone(vfs.CrashCloneCfg{})), []byte{keyWaiting}, []byte{keyWaiting + 1}) {
+			for range scan[waiting](openTestIndex(t, disk.CrashClone(vfs.CrashCloneCfg{})), []byte{keyWaiting}, []byte{keyWaiting + 1}) {
 				kept++
 			}
 			if kept != 2 {

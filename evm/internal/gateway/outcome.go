@@ -15,12 +15,12 @@ import (
 // finish learns from the receipt of an envelope, and frees its senders. The index must have the receipt's
 // height, so that what has run is gone already. An outcome that is expired stands for none at all.
 func (p *pool) finish(e *envelope, outcome format.Outcome, output format.Output) {
-	_, events := output.Lists()
 	switch first := e.txs[0]; {
 	case outcome.Status == format.Applied:
-		for i := 1; i < min(len(events), 1+len(e.txs)); i++ {
-			if skip, skipped := machine.Skips.Parse(events[i]); skipped {
-				p.skipped(e.txs[i-1], skip)
+		_, messages, _ := machine.Report(output)
+		for i, m := range messages[:min(len(messages), len(e.txs))] {
+			if m.Skip != nil {
+				p.skipped(e.txs[i], *m.Skip)
 			}
 		}
 	case outcome.Status != format.Rejected && outcome.Code != format.CodeUnfunded:

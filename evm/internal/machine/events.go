@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/format"
 )
 
 // Ethereum's receipts are a leg's output, so the Megablock receipt proves them and the state does not grow
@@ -53,6 +54,27 @@ const (
 
 // NonceReason is that of a leg which is rejected for [NonceLow] or [NonceHigh].
 const NonceReason = "the sender's next nonce is %d"
+
+// A Message is what became of one message of a leg. It has a Run or a Skip.
+type Message struct {
+	Run  *Run
+	Skip *Skip
+}
+
+// Report reads a leg's output, and reports whether that names a block. It passes over events that the kit may have added.
+func Report(output format.Output) (block Block, messages []Message, named bool) {
+	_, events := output.Lists()
+	for _, event := range events {
+		if run, ok := Runs.Parse(event); ok {
+			messages = append(messages, Message{Run: &run})
+		} else if skip, ok := Skips.Parse(event); ok {
+			messages = append(messages, Message{Skip: &skip})
+		} else if b, ok := Blocks.Parse(event); ok {
+			block, named = b, true
+		}
+	}
+	return block, messages, named
+}
 
 // PackLogs encodes logs without the leading zeros of each word, which lets the usual ones fit beside their call:
 //
