@@ -79,7 +79,7 @@ func gather[T any](ctx context.Context, c *Client, o ReadOptions, do call[T], he
 		case <-c.life.Done():
 			return ErrClosed
 		case <-ctx.Done():
-			return errors.Join(context.Cause(ctx), e.lastErr)
+			return errors.Join(ended(ctx), e.lastErr)
 		case <-next.C:
 			attemptAfter(0)
 		case r := <-replies:

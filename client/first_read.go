@@ -69,7 +69,7 @@ func (c *Client) unlessDone(ctx context.Context, done func() bool, work func() e
 	case c.syncing <- struct{}{}:
 		defer func() { <-c.syncing }()
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return ended(ctx)
 	}
 	if done() {
 		return nil

@@ -83,8 +83,11 @@ func (c *Client) launch(f *flight) {
 		}
 	case f.Bytes != nil:
 		f.id = standIn(f.Bytes)
+	case f.tries == 0:
+		f.Done(nil, withOutlook(NotSent, err))
+		return
 	default:
-		f.Done(nil, err)
+		f.Done(nil, withOutlook(MaySettle, err)) // The signer's error says nothing of the earlier signings.
 		return
 	}
 	c.takeOff(f)
@@ -218,7 +221,7 @@ func (g *guard) abandoned(f *flight) bool {
 	case g.life.Err() != nil:
 		g.finish(f, nil, ErrClosed)
 	case f.ctx.Err() != nil:
-		g.finish(f, nil, context.Cause(f.ctx))
+		g.finish(f, nil, ended(f.ctx))
 	}
 	return f.over
 }
@@ -414,7 +417,7 @@ func (g *guard) refuse(sent sending, s *session, refusal *Error) {
 		g.fail(f, err)
 	case theRequest:
 		g.setBack(f, refusal)
-		g.finish(f, nil, refusal)
+		g.finish(f, nil, withOutlook(NeverSettles, refusal))
 	case theData, theLoad:
 		g.setBack(f, refusal)
 		if refusal.Backlog {
@@ -536,7 +539,7 @@ func (g *guard) learn(f *flight, endpoint int, receipt *Receipt) {
 // place if the submission allows.
 func (g *guard) supersede(f *flight, why Setback) {
 	if f.Sign == nil || f.tries >= f.Route.Retry.Tries {
-		g.finish(f, why.Receipt, why.Err)
+		g.finish(f, why.Receipt, withOutlook(NeverSettles, why.Err))
 		return
 	}
 	if f.Setback != nil {

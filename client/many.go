@@ -60,7 +60,7 @@ func (c *Client) SubmitAll(ctx context.Context, ts []Transaction) ([]Submitted, 
 		err = c.syncIfStale(ctx)
 	}
 	if err != nil {
-		err = fmt.Errorf("learn the network's height and terms: %w", err)
+		err = withOutlook(NotSent, fmt.Errorf("learn the network's height and terms: %w", err))
 		return slices.Repeat([]Submitted{{Err: err}}, len(ts)), err
 	}
 	var sending errgroup.Group

@@ -123,7 +123,7 @@ func (c *Client) AwaitPayment(ctx context.Context, account format.Address, key s
 			return fate, err
 		}
 		if !wait.Sleep(ctx, watchHeights*c.interval()) {
-			return nil, fmt.Errorf("the payment is ordered, and waits for its application: %w", context.Cause(ctx))
+			return nil, fmt.Errorf("the payment is ordered, and waits for its application: %w", ended(ctx))
 		}
 	}
 }

@@ -50,7 +50,7 @@ func (c *Client) Revoke(ctx context.Context, p *Proposal, revocation Transaction
 			return nil, err
 		case fate.Waits: // A bundle that waits may yet give its key back.
 			if !wait.Sleep(ctx, watchHeights*c.interval()) {
-				return nil, fmt.Errorf("the payment is ordered, and waits for its application: %w", context.Cause(ctx))
+				return nil, fmt.Errorf("the payment is ordered, and waits for its application: %w", ended(ctx))
 			}
 			continue
 		case fate.endsFile(file, last):

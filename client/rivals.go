@@ -55,7 +55,7 @@ func (c *Client) checkRivals(ctx context.Context) error {
 		return *err
 	}
 	if ctx.Err() != nil {
-		return context.Cause(ctx)
+		return ended(ctx)
 	}
 	c.unrivalled.Store(true)
 	c.saveLinks(true)

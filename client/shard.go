@@ -78,7 +78,7 @@ func (g *guard) end() {
 		e.done(e.receipt, e.err)
 	}
 	for _, f := range g.successors {
-		g.launch(f)
+		go g.launch(f) // A signer may be slow, and this goroutine serves other flights.
 	}
 }
 

@@ -30,7 +30,7 @@ type Transaction struct {
 
 	// Sending, unless nil, hears of each signing before [Client.Submit] sends it, so that
 	// a caller who is killed has an ID to look up. Only the latest can still run. It may be
-	// called on a goroutine that other submissions share, and must be quick.
+	// called on another goroutine than the caller's.
 	Sending func(format.ID)
 
 	signed func(*format.Tx) // like Sending

@@ -133,7 +133,7 @@ func (w *watch) next(ctx context.Context) (*Activity, error) {
 		case <-w.life.Done():
 			return nil, ErrClosed
 		case <-ctx.Done():
-			return nil, errors.Join(context.Cause(ctx), w.lastErr)
+			return nil, errors.Join(ended(ctx), w.lastErr)
 		case <-w.bell:
 		case now := <-due.C:
 			for _, f := range w.feeds {

@@ -163,7 +163,7 @@ func TestALapseOfABCIBytesIsNoNever(t *testing.T) {
 	s := &session{genesis: &genesis.Genesis{Applications: []genesis.Application{{Name: "kv", SinglesOnly: true}, {Name: "notes"}}}}
 	for application, want := range map[string]int{"kv": 3, "notes": 1} {
 		tx := must.Get(format.Draft{Expiry: 1, Legs: []format.Leg{{App: application}}}.Sign(apitest.Key))
-		if err := s.unsettled(tx, &client.SubmitError{ID: tx.ID, Err: client.ErrLapsed}); err == nil || exitStatus(err) != want {
+		if err := s.unsettled(tx, &client.SubmitError{ID: tx.ID, Outlook: client.NeverSettles, Err: client.ErrLapsed}); err == nil || exitStatus(err) != want {
 			t.Errorf("%s: status %d: %v", application, exitStatus(err), err)
 		}
 	}
