@@ -75,7 +75,8 @@ func TestARecoveryNamesTheRemoteSignerThatIsAHeightAhead(t *testing.T) {
 	})
 }
 
-// A guardedRemote is a validator's key that signs only at rising positions, as CometBFT's signer does.
+// A guardedRemote is a validator's key that signs only at rising positions, as CometBFT's signer does, and like tmkms never
+// for two blocks in a row of one round.
 type guardedRemote struct {
 	crypto.Signer
 	roster *roster
@@ -106,6 +107,8 @@ func (r *guardedRemote) SignStatement(s signer.Statement) (signer.Statement, err
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
+	case s.Height == r.last.Height && s.Round == r.last.Round && s.Block != r.last.Block && !s.Block.IsNil() && !r.last.Block.IsNil():
+		return s, signer.ErrRoundUsed
 	case s.After(r.last.Position):
 		r.last = resign(r.roster, r.self, s)
 	case s.Height < r.last.Height:
@@ -169,6 +172,19 @@ func TestARecoveryTakesItsLockBeyondTheRoundsOfItsRemoteSigner(t *testing.T) {
 		}
 		if show(12).Recovering {
 			t.Error(a.seats[0].Status().Reason)
+		}
+	})
+}
+
+func TestGuardedRemotesDecideTheHeightsOfTheirGrantsInOneRound(t *testing.T) {
+	guardAll := func(a *arena) {
+		for i := range a.seats {
+			a.guard(i)
+		}
+	}
+	inFlight(t, 4, guardAll, func(t *testing.T, a *arena) {
+		if _, failed := a.pace(0, 3*signer.GrantHeights); failed > 0 {
+			t.Errorf("%d rounds have failed", failed)
 		}
 	})
 }

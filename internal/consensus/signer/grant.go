@@ -34,7 +34,7 @@ func GrantAt(height format.Height) Position {
 	return Position{Height: 1 + (max(height, 1+GrantLead)-1-GrantLead)/GrantHeights*GrantHeights, Step: Propose}
 }
 
-// Granting returns the statement that grants a key. It has the form of a proposal, so any remote signer takes it.
+// Granting returns the statement that grants a key. It has the form of a proposal, which a remote signer takes: see [partingAfter] for what must follow.
 func Granting(at Position, key format.Address) Statement {
 	return Statement{Position: at, Block: Block{Hash: format.Hash(key), Parts: 1, PartsHash: grantMark}, ValidRound: -1, Time: 1}
 }

@@ -221,6 +221,7 @@ func saysRoundUsed(refusal string, s signer.Statement) bool {
 	says := func(words string) bool { return strings.Contains(refusal, words) }
 	return says("round regression") || says("conflicting data") || // CometBFT's signer
 		says(fmt.Sprintf("Progress already started on block %d.", s.Height)) || says("differing block IDs") || // Horcrux
+		says("double signing requested") || // tmkms
 		says("already signed vote with") || s.IsOpening() && saysSpoilt(refusal)
 }
 

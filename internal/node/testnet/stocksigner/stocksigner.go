@@ -1,4 +1,4 @@
-// Package stocksigner runs CometBFT's own remote signer, for tests and trials.
+// Package stocksigner runs CometBFT's own remote signer behind tmkms's stricter guard, for tests and trials.
 package stocksigner
 
 import (
@@ -19,14 +19,17 @@ import (
 // A Signer is a key and the record of its last signature, which outlast its servers.
 type Signer struct {
 	chainID string
-	vault   *privval.FilePV
+	vault   *oneBlock
+	// Lenient leaves out all but CometBFT's own guard, as the nodes of 4d36357a need.
+	Lenient bool
 	// Takes is the least time that a request takes, including the signer's own sync.
 	Takes time.Duration
 }
 
 // New returns a signer that keeps its record in a directory.
 func New(chainID string, key ed25519.PrivateKey, dir string) *Signer {
-	return &Signer{chainID: chainID, vault: privval.NewFilePV(cmted25519.PrivKey(key), filepath.Join(dir, "key"), filepath.Join(dir, "state"))}
+	vault := privval.NewFilePV(cmted25519.PrivKey(key), filepath.Join(dir, "key"), filepath.Join(dir, "state"))
+	return &Signer{chainID: chainID, vault: &oneBlock{PrivValidator: vault}}
 }
 
 // Serve dials a node, again and again, until it is stopped.
@@ -40,6 +43,9 @@ func (s *Signer) Serve(dial privval.SocketDialer) (stop func() error, err error)
 	server.SetRequestHandler(func(key types.PrivValidator, request pb.Message, chainID string) (pb.Message, error) {
 		due := time.Now().Add(s.Takes)
 		defer func() { time.Sleep(time.Until(due)) }()
+		if s.Lenient {
+			key = s.vault.PrivValidator
+		}
 		return privval.DefaultValidationRequestHandler(key, request, chainID)
 	})
 	return server.Stop, server.Start()
