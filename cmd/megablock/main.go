@@ -118,7 +118,7 @@ func (c *cli) command() *cobra.Command {
 	group("Try it:", c.devCommand())
 	group("Use a network:", c.txCommand(), c.orderCommand(), c.signCommand(), c.sendCommand(), c.revokeCommand(), c.queryCommand(), c.schemaCommand(), c.receiptCommand(), c.traceCommand(), c.paymentCommand(), c.referenceCommand(), c.historyCommand(), c.rootsCommand(), c.blockCommand(), c.accountCommand(), c.charterCommand(), c.keysCommand())
 	group("Keep books:", c.indexCommand(), c.statementCommand())
-	group("Run a node:", c.initCommand(), c.passCommand(), c.genesisCommand(), c.testnetCommand(), c.startCommand(), c.statusCommand(), c.appCommand(), c.abciCommand(), c.cometRPCCommand(), c.amendCommand(), c.replayCommand(), c.recoverCommand())
+	group("Run a node:", c.initCommand(), c.passCommand(), c.genesisCommand(), c.testnetCommand(), c.startCommand(), c.statusCommand(), c.appCommand(), c.abciCommand(), c.cometRPCCommand(), c.amendCommand(), c.replayCommand(), c.handOverCommand(), c.recoverCommand())
 	group("Write an application:", c.conformCommand())
 	root.AddCommand(c.versionCommand())
 	return root

@@ -28,7 +28,8 @@ func (c *cli) recoverCommand() *cobra.Command {
 If such validators hold a third of the power or more, the others cannot commit those heights, and the chain stalls.
 It also stalls if it needs a validator whose machine has rebooted, while over a sixth of the power is silent or does not vote.
 Only then is this command needed, and 'megablock status' says so. Stop the node, run it, and start the node, on each of those validators.
-It says what it assumes, and changes nothing until you confirm that. It deletes nothing.`,
+It says what it assumes, and changes nothing until you confirm that. It deletes nothing.
+It is not for a move from a machine that still works: use 'megablock hand-over' for that.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var done node.Recovery
@@ -80,7 +81,8 @@ func explainRecovery(w io.Writer, r node.Recovery, voidAbove *format.Height) {
 		fmt.Fprintf(w, "The node will first ask each of the others how far the voting has come, and sign only beyond that: %s.\n", strings.Join(r.Awaited, ", "))
 	}
 	fmt.Fprint(w, "It will also wait for the newest block of every follower in mesh.followers.\n")
-	fmt.Fprint(w, "\nIt assumes that:\n\n  - No other copy of this key runs, and none ever will.\n")
+	fmt.Fprint(w, "\nIt assumes that:\n\n  - No other copy of this key runs, and none ever will.\n"+
+		"    A machine that has had the key must never start with its old signer/. If it still works, use 'megablock hand-over' instead.\n")
 	if len(r.Gone) > 0 {
 		fmt.Fprintf(w, "  - These hold no block or vote that the rest lack, or will never come back: %s.\n", strings.Join(r.Gone, ", "))
 	}

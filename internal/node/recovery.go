@@ -38,12 +38,8 @@ func RecoverSigner(ctx context.Context, home config.Home, gone []string, voidAbo
 		}
 		s, err = loadSettings(home)
 	}
-	// The charters may be left only on a follower, from which the start will fetch them.
-	if _, stranger := errors.AsType[strangerError](err); err != nil && !stranger {
+	if err := s.mayBeValidator(err); err != nil {
 		return err
-	}
-	if !s.isValidator() && !s.awaitsCharter(err) {
-		return cmp.Or(err, errors.New("a follower signs nothing, and has no record to recover"))
 	}
 	recovery, err := planRecovery(s.book.Coming(), s.validator.Name, gone)
 	if err != nil {
@@ -62,6 +58,17 @@ func RecoverSigner(ctx context.Context, home config.Home, gone []string, voidAbo
 		return err
 	}
 	return signer.Void(nil, s.signerDir, *voidAbove)
+}
+
+// mayBeValidator takes the error of [loadSettings]. It excuses a lack of charters, which the next start will fetch, if need be from a follower.
+func (s *settings) mayBeValidator(err error) error {
+	if _, stranger := errors.AsType[strangerError](err); err != nil && !stranger {
+		return err
+	}
+	if !s.isValidator() && !s.awaitsCharter(err) {
+		return cmp.Or(err, errors.New("a follower signs nothing, and has no record"))
+	}
+	return nil
 }
 
 func planRecovery(roster genesis.Roster, self string, gone []string) (Recovery, error) {

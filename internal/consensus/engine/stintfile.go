@@ -46,7 +46,7 @@ func readTraces(r *codec.Reader) (t traces) {
 
 // openStintFile begins a new file if it is missing or unreadable. Before that it calls lost, so that no crash hides the loss.
 func openStintFile(config Config, validators int, lost func() error) (*stintFile, error) {
-	register, content, err := durable.OpenRegister(config.FS, config.FS.PathJoin(config.SignerDir, "stints"))
+	register, content, err := durable.OpenRegister(config.FS, config.FS.PathJoin(config.SignerDir, stintsFile))
 	if err != nil {
 		return nil, err
 	}

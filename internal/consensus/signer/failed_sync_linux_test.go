@@ -38,7 +38,7 @@ func TestARestartAfterAFailedSyncReleasesNoSignatureThatIsOnlyInTheCache(t *test
 	dir, image := filepath.Join(root, "volume", "signer"), filepath.Join(root, "pool", "image")
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	start := func() *Signer {
-		return must.Get(Open(nil, dir, key, func(s Statement) []byte { return s.Block.Append(s.append(nil)) }))
+		return must.Get(Open(nil, dir, key, func(s Statement) []byte { return s.Block.Append(s.Position.Append(nil)) }))
 	}
 	prevote := func(height format.Height, block string) Statement {
 		return Statement{Position: Position{Height: height, Step: Prevote}, Block: Block{Hash: format.Sum([]byte(block)), Parts: 1}, Time: 1}

@@ -55,6 +55,9 @@ type Record struct {
 	Lock Statement
 	// Spent, unless it is zero, is a height in whose round 0 the key precommits no block: see [SpendingRound].
 	Spent format.Height
+
+	// HandedTo, unless it is empty, names the machine that has been given this record, which is lost here: see [Give].
+	HandedTo string
 }
 
 // SpendingRound is the round of one height after whose precommit a key gives up round 0 of the next.
@@ -218,7 +221,7 @@ const tagRecord = 'V'
 
 func (r *Record) encode() []byte {
 	b := codec.AppendBool([]byte{tagRecord}, r.Lost)
-	b = r.Witnessed.append(b)
+	b = r.Witnessed.Append(b)
 	b = codec.AppendBool(b, r.Recovering)
 	b = codec.AppendList(b, r.Gone, func(validator int, b []byte) []byte { return codec.AppendUint(b, validator) })
 	b = codec.AppendUint(b, r.Abstain)
@@ -229,11 +232,15 @@ func (r *Record) encode() []byte {
 		b = s.Append(b)
 	}
 	b = r.Lock.Append(b)
-	if r.Unattended || r.Intact || r.Voids || r.Spent > 0 || r.Again {
+	handed := r.HandedTo != ""
+	if r.Unattended || r.Intact || r.Voids || r.Spent > 0 || r.Again || handed {
 		b = codec.AppendUint(codec.AppendBool(codec.AppendBool(codec.AppendBool(b, r.Unattended), r.Intact), r.Voids), r.VoidAbove)
 	}
-	if r.Spent > 0 || r.Again {
+	if r.Spent > 0 || r.Again || handed {
 		b = codec.AppendBool(codec.AppendUint(b, r.Spent), r.Again)
+	}
+	if handed { // 4d36357a cannot read that, and so takes the record for lost.
+		b = codec.AppendBytes(b, r.HandedTo)
 	}
 	return b
 }
@@ -241,7 +248,7 @@ func (r *Record) encode() []byte {
 func readRecord(r *codec.Reader) (record Record) {
 	r.Tag(tagRecord, "a signer's record")
 	record.Lost = r.Bool()
-	record.Witnessed = readPosition(r, stepCount)
+	record.Witnessed = ReadPosition(r)
 	record.Recovering = r.Bool()
 	record.Gone = codec.List(r, format.MaxValidators, 1, "validators", func(r *codec.Reader) int {
 		return r.Int(format.MaxValidators-1, "validator")
@@ -260,6 +267,9 @@ func readRecord(r *codec.Reader) (record Record) {
 	}
 	if r.Len() > 0 {
 		record.Spent, record.Again = format.Height(r.Uint()), r.Bool()
+	}
+	if r.Len() > 0 {
+		record.HandedTo = r.Text(math.MaxUint8, "receiver")
 	}
 	return record
 }

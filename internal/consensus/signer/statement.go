@@ -47,9 +47,13 @@ func (p Position) String() string {
 	return fmt.Sprintf("%v at height %d, round %d", p.Step, p.Height, p.Round)
 }
 
-func (p Position) append(b []byte) []byte {
+// Append appends the encoding of p.
+func (p Position) Append(b []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, p.Height), p.Round), p.Step)
 }
+
+// ReadPosition reads what [Position.Append] wrote.
+func ReadPosition(r *codec.Reader) Position { return readPosition(r, stepCount) }
 
 func readPosition(r *codec.Reader, steps Step) Position {
 	return Position{
@@ -122,7 +126,7 @@ func (s Statement) Append(b []byte) []byte {
 	if s.Grant != "" {
 		marked.Step += stepCount
 	}
-	b = s.Block.Append(append(marked.append(b), s.Grant...))
+	b = s.Block.Append(append(marked.Append(b), s.Grant...))
 	if s.Step == Propose {
 		b = codec.AppendUint(b, s.ValidRound+1)
 	}
