@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
@@ -33,10 +34,14 @@ type fixture struct {
 	accounts int
 	named    map[format.ID][]format.Subject // the sender, the payee, and the applications
 	want     map[format.Subject][]format.ID
+	late     []format.Part // whose results new heights lack
 }
 
-func newFixture(t testing.TB, applications, accounts int) *fixture {
+func newFixture(t testing.TB, applications, accounts int, edits ...func(*genesis.Genesis)) *fixture {
 	g, dir := historytest.Genesis(4, applications, 30), t.TempDir()
+	for _, edit := range edits {
+		edit(g)
+	}
 	log := must.Get(batchlog.Open(dir+"/batches", batchlog.Options{FileBytes: 64 << 20}))
 	store := must.Get(history.Open(history.Config{Genesis: g, Dir: dir + "/history", Log: log}))
 	ctx, cancel := context.WithCancel(context.Background())
@@ -48,7 +53,7 @@ func newFixture(t testing.TB, applications, accounts int) *fixture {
 	})
 	return &fixture{
 		t, historytest.NewChain(g), store, log, dir + "/activity", rand.New(rand.NewPCG(1, 2)), accounts,
-		map[format.ID][]format.Subject{}, map[format.Subject][]format.ID{},
+		map[format.ID][]format.Subject{}, map[format.Subject][]format.ID{}, nil,
 	}
 }
 
@@ -74,7 +79,7 @@ func (f *fixture) payment() *format.Tx {
 }
 
 // grow adds a height, in which some transactions are there twice.
-func (f *fixture) grow(payments int, slow ...format.Part) {
+func (f *fixture) grow(payments int, slow ...format.Part) *historytest.Height {
 	var txs []*format.Tx
 	for i := range payments {
 		if txs = append(txs, f.payment()); i%50 == 7 {
@@ -83,7 +88,7 @@ func (f *fixture) grow(payments int, slow ...format.Part) {
 	}
 	h := f.chain.Next(txs, slow...)
 	h.Log(f, f.log)
-	h.Write(f, f.store)
+	h.Write(f, f.store, f.late...)
 	for _, segment := range slices.Concat(append(h.Results, h.NodeResults)...) {
 		for _, result := range segment.List {
 			for i, subject := range f.named[result.ID] {
@@ -93,6 +98,7 @@ func (f *fixture) grow(payments int, slow ...format.Part) {
 			}
 		}
 	}
+	return h
 }
 
 func (f *fixture) start(runPostings int) (x *Index, stop func()) {

@@ -58,7 +58,7 @@ type Page struct {
 	bytes       int
 }
 
-// Newest returns the last height in the index, and a channel that is closed when that next rises.
+// Newest returns the last height in the index, and a channel that is closed when that next rises, or the index gains results that it was [Index.Owed].
 func (x *Index) Newest() (format.Height, <-chan struct{}) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
@@ -191,6 +191,17 @@ func (x *Index) plan(q Query, p *Page, most int) (probes []probe, _ error) {
 		here := posting{key: keyOf(hash, from-r.first), place: at}
 		if from = min(r.last, p.last) + 1; q.Backward {
 			from = max(r.first, p.first)
+		}
+		low, high := height, from-1
+		if q.Backward {
+			low, high = from, height
+		}
+		if d := x.nearestDebt(q, low, high); d != nil && d.height == height {
+			return append(probes, probe{err: d}), nil
+		} else if d != nil && q.Backward {
+			from = d.height + 1
+		} else if d != nil {
+			from = d.height
 		}
 		if s.low, s.high = here, (posting{key: keyOf(hash, from-r.first)}); q.Backward {
 			s.low, s.high = s.high, s.low

@@ -120,6 +120,18 @@ func (r *run) add(postings []posting) {
 	}
 }
 
+// insert adds more postings of a height that the run has.
+func (r *run) insert(height format.Height, postings []posting) {
+	for _, p := range postings {
+		p.key |= uint64(height - r.first)
+		bucket := &r.buckets[p.key>>(64-bucketBits)]
+		if at := sort.Search(len(*bucket), func(i int) bool { return (*bucket)[i].offset() > p.offset() }); at == 0 || (*bucket)[at-1] != p {
+			*bucket = slices.Insert(*bucket, at, p)
+			r.count++
+		}
+	}
+}
+
 const runName = "%020d-%020d-%d"
 
 func (r *run) path(dir string) string {

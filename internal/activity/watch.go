@@ -72,7 +72,7 @@ func (x *Index) sight(height format.Height) (*sightings, error) {
 	}
 	usual := int(x.sightings.accounts.Load())
 	found := &sightings{latest: make(map[format.Address]int32, usual), mentions: make([]mention, 0, usual), all: make([]sighting, 0, usual/2)}
-	s := scan{x, height, func(tx *format.Tx, result *format.Result, at place, _ int) {
+	s := scan{index: x, height: height, add: func(tx *format.Tx, result *format.Result, at place, _ int) {
 		for subject := range tx.Subjects(at.part(), result) {
 			if subject.Application == "" && !subject.IsPayment() {
 				found.mention(subject.Account)

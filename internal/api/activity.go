@@ -122,14 +122,23 @@ func isOnePayment(s format.Subject) bool {
 
 // awaitIndex waits until the index has a height.
 func (s *Server) awaitIndex(ctx context.Context, height format.Height) error {
+	return s.awaitIndexed(ctx, height, func(format.Height) error { return nil })
+}
+
+// awaitIndexed waits until the index has a height, and owed no longer says that it lacks results of that.
+func (s *Server) awaitIndexed(ctx context.Context, height format.Height, owed func(format.Height) error) error {
 	for tooLate := time.After(maxHeightWait); ; {
 		newest, grown := s.config.Activity.Newest()
-		if newest >= height {
+		lack := owed(height)
+		if newest >= height && lack == nil {
 			return nil
 		}
 		select {
 		case <-grown:
 		case <-tooLate:
+			if lack != nil {
+				return refuse(apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE, "%v", lack)
+			}
 			return notReached(height)
 		case <-ctx.Done():
 			return ctx.Err()

@@ -79,7 +79,7 @@ func (s *Server) newAccountWatch(ctx context.Context, r *apiv1.WatchRequest) (*a
 
 // advance takes a watch one step on, and returns what it has to say, if anything.
 func (s *Server) advance(ctx context.Context, w *accountWatch) (*apiv1.WatchResponse, error) {
-	if err := s.awaitIndex(ctx, w.height); err != nil {
+	if err := s.awaitIndexed(ctx, w.height, s.config.Activity.Owed); err != nil {
 		if unfit := s.current(); unfit != nil {
 			return nil, unfit
 		}

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/lane"
@@ -25,6 +26,7 @@ func (n *node) addAdoption(executor *execute.Executor, lanes *lane.Lanes) {
 	c := adoption.Config{
 		Book: n.history.Book(), Executor: executor, Submit: lanes.Submit, NodeKey: n.nodeKey, Silent: executor.IsUnnamed, Logger: n.log,
 		Operator: func() (format.Address, error) { return provideOperator(n.home) },
+		Started:  func(part format.Part) protocol.Info { return executor.Status().Applications[part].Program },
 	}
 	if !n.inherited {
 		c.Programs = n.applications

@@ -15,8 +15,8 @@ const (
 	stalledAfter = time.Second
 )
 
-// Relay fetches a sub-block's results from a peer, unless this node's copy
-// produces them soon. One that still owes the results of the height below is not waited for.
+// Relay fetches a sub-block's results from a peer, unless this node's copy produces them soon, or has
+// computed them for its vote. One that still owes the results of the height below is not waited for.
 // It reports whether it fetched them. An error is history's.
 //
 // But a copy that is late because its node is strained makes the results all the same. To fetch, check
@@ -30,6 +30,9 @@ func (r *Replica) Relay(ctx context.Context, m *format.Manifest, strained bool) 
 	}
 	if p.Answered >= m.Height {
 		return false, nil
+	}
+	if results := r.salvage(m); results != nil {
+		return false, r.history.AddResults(m.Height, r.Part, results)
 	}
 	ctx, cancel = context.WithTimeout(ctx, relayTimeout)
 	defer cancel()

@@ -40,6 +40,8 @@ type Config struct {
 	// Programs are the applications, by part, on a new network. On one that an earlier release
 	// has run it is nil: that keeps its rules until its council raises them.
 	Programs []protocol.Application
+	// Started returns what a program said when it last started, or nothing if it has not. That stands in for one that is down.
+	Started func(format.Part) protocol.Info
 	// Silent reports whether no megablock has given an application's root yet. Validators agree on that, as their votes must.
 	Silent func(format.Part) bool
 	Logger *slog.Logger
@@ -107,18 +109,29 @@ func (c Config) send(ctx context.Context, leg format.Leg, expiry format.Height) 
 }
 
 func (c Config) newestPrograms(ctx context.Context, height format.Height) (programs []order.Program, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, infoTimeout)
-	defer cancel()
-	for part, application := range c.Programs {
+	for part := range c.Programs {
 		if height > silentHeights && c.Silent(format.Part(part)) {
 			programs = append(programs, order.Program{})
 			continue
 		}
-		info, err := application.Info(ctx)
+		info, err := c.infoOf(ctx, format.Part(part))
 		if err != nil {
 			return nil, err
 		}
 		programs = append(programs, order.Program{Rules: info.NewestRules, Schema: info.Schema, Joins: info.Joins && c.Book.Genesis().Format >= genesis.Format4})
 	}
 	return programs, nil
+}
+
+func (c Config) infoOf(ctx context.Context, part format.Part) (protocol.Info, error) {
+	ctx, cancel := context.WithTimeout(ctx, infoTimeout)
+	defer cancel()
+	info, err := c.Programs[part].Info(ctx)
+	if err == nil {
+		return info, nil
+	}
+	if started := c.Started(part); started.Version != 0 {
+		return started, nil
+	}
+	return info, err
 }

@@ -75,6 +75,7 @@ func TestAValidatorVotesUntilItHasAnOperator(t *testing.T) {
 		err := Run(t.Context(), Config{
 			Book: c.book, Executor: c, Submit: c.Submit, NodeKey: certificatetest.Key(0), Logger: slog.New(slog.DiscardHandler),
 			Silent:   func(format.Part) bool { return false },
+			Started:  func(format.Part) protocol.Info { return protocol.Info{} },
 			Operator: func() (format.Address, error) { return operator, nil }, Programs: []protocol.Application{program{chain: c, from: want.from}},
 		})
 		if got := c.book.Newest(); err != nil || got.Operators[0].Key != operator || got.Applications[0].Rules != want.rules || c.sent != want.lost+1 {
@@ -91,8 +92,24 @@ func TestASilentApplicationKeepsNoOtherFromItsRules(t *testing.T) {
 		Operator: func() (format.Address, error) { return format.Address{1}, nil },
 		Programs: []protocol.Application{program{chain: c, from: 3 * foundingHeights}, program{chain: c}},
 		Silent:   func(part format.Part) bool { return part == 0 },
+		Started:  func(format.Part) protocol.Info { return protocol.Info{} },
 	}))
 	if got := c.book.Newest(); got.Start > 2*silentHeights || got.Applications[0].Rules != 0 || got.Applications[1].Rules != 1 {
+		t.Errorf("the first charter is %+v", got)
+	}
+}
+
+func TestAnApplicationThatHasStartedAndDiedHoldsUpNoCharter(t *testing.T) {
+	g := &genesis.Genesis{Window: 20, Validators: certificatetest.Validators(1), Applications: []genesis.Application{{Name: "dead"}, {Name: "sound"}}}
+	c := &chain{State: order.New(g), book: genesis.NewBook(g)}
+	must.Do(Run(t.Context(), Config{
+		Book: c.book, Executor: c, Submit: c.Submit, NodeKey: certificatetest.Key(0), Logger: slog.New(slog.DiscardHandler),
+		Operator: func() (format.Address, error) { return format.Address{1}, nil },
+		Programs: []protocol.Application{program{chain: c, from: 3 * foundingHeights}, program{chain: c}},
+		Silent:   func(format.Part) bool { return false },
+		Started:  func(format.Part) protocol.Info { return protocol.Info{Version: 1, NewestRules: 2} },
+	}))
+	if got := c.book.Newest(); got.Start > silentHeights || got.Applications[0].Rules != 2 || got.Applications[1].Rules != 1 {
 		t.Errorf("the first charter is %+v", got)
 	}
 }
