@@ -7,7 +7,8 @@ import type { Connection, TLS } from "../platform/web.js";
 import { transport } from "./transport.js";
 
 const replyBytes = 16 << 20;
-const pageBytes = 256 << 20;
+// The largest page of a megablock that the rules admit, as the Go package `largest` derives it.
+const pageBytes = 1200 << 20;
 
 export interface Endpoint {
   url: string;
