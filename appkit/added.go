@@ -1,11 +1,15 @@
 package appkit
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strconv"
 	"unsafe"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format/schema"
 )
 
@@ -48,6 +52,31 @@ func writtenOf(fields []field, record unsafe.Pointer) []field {
 		fields = fields[:n-1]
 	}
 	return fields
+}
+
+// excuseAdded notes what a record that is about to be set grows by because of its added numbers. Its sender has not asked for
+// them, and the same call fitted its growth under the earlier rules. A new record that is zero without them is excused whole.
+func (t *Table[K, R]) excuseAdded(s *state, key []byte, record *R) {
+	s.inView = true
+	stored := s.view.Get(key)
+	s.inView = false
+	var old R
+	if stored != nil {
+		old, _ = t.decode(stored)
+	} else if first := t.record.under(0); bytes.Equal(first.append(nil, record), first.append(nil, &old)) {
+		s.excused = s.excused.Plus(trie.SizeOf(key, first.append(nil, record)))
+	} else {
+		return
+	}
+	s.excused.Bytes += max(t.record.addedBytes(record)-t.record.addedBytes(&old), 0)
+}
+
+// addedBytes returns how much of a record's encoding its added numbers take.
+func (l layout[T]) addedBytes(record *T) (bytes int64) {
+	for _, f := range l.written(record)[len(l.under(0)):] {
+		bytes += int64(1 + protowire.SizeVarint(*(*uint64)(unsafe.Add(unsafe.Pointer(record), f.offset))))
+	}
+	return bytes
 }
 
 // dropAddedAfter takes out of a schema the fields of later rules, so that it keeps the hash that the charter has for it.

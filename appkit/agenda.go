@@ -74,6 +74,7 @@ func (a Agenda[T]) Method(step func(leg *Leg, task *T) (done bool)) func(*Leg) e
 			advance = a.advance
 		}
 		var steps uint64
+		leg.inStep = leg.secondKit
 		for advance(leg, step) {
 			steps++
 		}

@@ -128,6 +128,9 @@ func Open(app App, options Options) (*Host, error) {
 	if options.Genesis.Format >= genesis.Format3 { // No earlier kit reads such a genesis, and its accounts are distinct.
 		app.KitRules, app.Recount = 1, nil
 	}
+	if options.Genesis.Format >= genesis.Format5 { // likewise
+		app.SecondKitRules = 1
+	}
 	if options.Genesis.Format < genesis.Format4 {
 		app.LeastRules = 0
 	} else if app.LeastRules > app.newestRules() {

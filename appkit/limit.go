@@ -74,6 +74,10 @@ func (l sizeLimit) checkReserve(before, after trie.Size, entitled bool) *Rejecti
 	return l.check(before, after)
 }
 
+// forOrders returns the size up to which an issuer's bars may add records. It is beyond what anybody else's records can
+// reach, so the account that is to be frozen cannot use it up, and it leaves room for numbers to grow.
+func (l sizeLimit) forOrders() sizeLimit { return 2*l - l/16 }
+
 // foundersOf returns a set that is made on first use, since few states ever fill. It is nil if there are no founders.
 func foundersOf(g *genesis.Genesis) func() map[Address]bool {
 	if len(g.Founders) == 0 {
@@ -112,9 +116,11 @@ func widthOf(key, value []byte) (width int) {
 
 // checkSize judges a leg that has run.
 func (e *execution) checkSize(item *protocol.Item, leg protocol.Leg, before trie.Size) *Rejection {
-	after := e.size()
+	after := e.size().Minus(e.runner.leg.excused)
 	rejection := e.runner.limit.check(before, after)
-	if e.founders != nil && sizeLimit(after.Bytes) > e.runner.limit {
+	if e.runner.leg.bars && sizeLimit(after.Bytes) <= e.runner.limit.forOrders() {
+		rejection = nil
+	} else if e.founders != nil && sizeLimit(after.Bytes) > e.runner.limit {
 		bought := item.LegGrowth != nil && (e.freeGrowth == nil || *item.LegGrowth > *e.freeGrowth && checkGrowth(before, after, 0, *item.LegGrowth-*e.freeGrowth) == nil)
 		// A number that later rules have added counts as if it had always been there.
 		numbers := e.weighs && e.widened <= e.runner.leg.added*numberWidth && after.Records <= before.Records

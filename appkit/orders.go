@@ -74,6 +74,7 @@ func (l *Leg) decree(o order) error {
 
 // heed applies the orders in the purse, and discharges the application's own. A single of one leg has none, so it changes nothing.
 func heed(l *Leg, _ struct{}) error {
+	var heeded []order
 	for _, obligation := range l.purse.Obligations {
 		o, ok := l.orderIn(obligation)
 		if !ok {
@@ -85,12 +86,29 @@ func heed(l *Leg, _ struct{}) error {
 		if o.subject != subjectWarrant {
 			l.policies.stale = true
 			o.apply(l)
+			heeded = append(heeded, o)
 		}
-		if o.subject == subjectFrozen && o.on && l.frozen != nil {
+		if !l.secondKit && o.subject == subjectFrozen && o.on && l.frozen != nil {
 			l.frozen(l, o.asset, o.account)
 		}
 	}
+	if l.secondKit && heeded != nil {
+		l.enforce(heeded)
+	}
 	return nil
+}
+
+// enforce follows the storing of some orders. However many accounts they bar, and whatever those own, it does not fail the leg.
+func (l *Leg) enforce(orders []order) {
+	l.bars = !slices.ContainsFunc(orders, func(o order) bool { return o.subject == subjectAllowed && o.on })
+	l.output.dropsEvents = true
+	for _, o := range orders {
+		l.budget = MeterLimit
+		delisted := o.subject == subjectAllowed && !o.on && policies.Get(l, assetName{o.asset}).restricted
+		if l.frozen != nil && (delisted || o.subject == subjectFrozen && o.on) {
+			l.frozen(l, o.asset, o.account)
+		}
+	}
 }
 
 func (o order) apply(l *Leg) {

@@ -15,10 +15,11 @@ type output struct {
 	data           []byte
 	values, events [][]byte // in data
 	framed         int      // their bytes, each with its length
+	dropsEvents    bool     // an event that does not fit is left out, and does not end the leg
 }
 
 func (o *output) reset(call []byte) {
-	*o = output{call, o.data[:0], o.values[:0], o.events[:0], 0}
+	*o = output{call, o.data[:0], o.values[:0], o.events[:0], 0, false}
 }
 
 // keep adds to list what extended has beyond o.data, and reports whether the output still fits.
@@ -123,8 +124,12 @@ func (e *Event[E]) Parse(encoded []byte) (event E, ok bool) {
 // Emit adds an event to the leg's output, which the receipt proves if the transaction applies.
 // It ends the method with [CodeOutput] if the output gets too large.
 func (e *Event[E]) Emit(leg *Leg, event E) {
-	o := &leg.output
-	if o.call != nil && !o.keep(&o.events, e.fields.append(append(o.data, e.prefix...), &event)) {
+	o, before := &leg.output, leg.output
+	switch {
+	case o.call == nil || o.keep(&o.events, e.fields.append(append(o.data, e.prefix...), &event)):
+	case o.dropsEvents:
+		*o = before
+	default:
 		panic(o.overflow(fmt.Sprintf("event %d, %s,", len(o.events)-1, e.name)))
 	}
 }

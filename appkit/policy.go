@@ -82,23 +82,34 @@ func peek[K, R any](l *Leg, t *Table[K, R], key K) (record R, exists bool) {
 // that, the leg is rejected with [CodeBarred] once its method has succeeded. It does nothing before [App.PolicyRules].
 //
 // [Leg.Give] and [Leg.Take] call it for the sender. Call it for whatever moves within the application, and for any other owner.
+// From [App.SecondKitRules] on it rejects nothing in a step of an [Agenda], where one holder would stop everybody's work. Ask [Leg.Barred] there.
 func (l *Leg) Moves(asset string, account Address) {
-	if l.policies == nil || l.barred != nil || len(asset) > format.MaxNameBytes {
-		return
+	if l.barred == nil && !l.inStep && l.policies != nil && !l.hasWarrant(asset) {
+		l.barred = l.barOn(asset, account)
+	}
+}
+
+// Barred reports whether an asset's issuer has barred an account from moving it, with or without a warrant in the bundle. It rejects nothing.
+func (l *Leg) Barred(asset string, account Address) bool { return l.barOn(asset, account) != nil }
+
+func (l *Leg) barOn(asset string, account Address) *Rejection {
+	if l.policies == nil || len(asset) > format.MaxNameBytes {
+		return nil
 	}
 	p, exists := l.policyOf(asset)
-	if !exists || l.hasWarrant(asset) {
-		return
+	if !exists {
+		return nil
 	}
 	l.Charge(ReadCost)
 	switch s, _ := peek(l, standings, holder{asset, account}); {
 	case p.paused:
-		l.barred = &Rejection{CodeBarred, fmt.Sprintf("the issuer has paused %s", asset)}
+		return &Rejection{CodeBarred, fmt.Sprintf("the issuer has paused %s", asset)}
 	case s.frozen:
-		l.barred = &Rejection{CodeBarred, fmt.Sprintf("the issuer has frozen the %s of @%s", asset, account)}
+		return &Rejection{CodeBarred, fmt.Sprintf("the issuer has frozen the %s of @%s", asset, account)}
 	case p.restricted && !s.allowed:
-		l.barred = &Rejection{CodeBarred, fmt.Sprintf("the issuer has not allowed @%s to hold %s", account, asset)}
+		return &Rejection{CodeBarred, fmt.Sprintf("the issuer has not allowed @%s to hold %s", account, asset)}
 	}
+	return nil
 }
 
 // IssuerOf returns the name of the application that issues an asset, or "": see [genesis.Genesis.IssuerOf].

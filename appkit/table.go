@@ -49,6 +49,9 @@ type state struct {
 	scratch []byte
 	added   int    // how many numbers with the tag since the records that were set have
 	survey  survey // nil, unless the call is only to learn of types
+
+	secondKit bool      // see [App.SecondKitRules]
+	excused   trie.Size // what the leg's writes have added only because of numbers with the tag since
 }
 
 func (s *state) reader() *state { return s }
@@ -135,7 +138,10 @@ func (t *Table[K, R]) Set(w Writer, key K, record R) {
 	s.scratch = t.appendKey(s.scratch[:0], &key)
 	keyBytes := len(s.scratch)
 	s.scratch = t.record.append(s.scratch, &record)
-	s.added += len(t.record.written(&record)) - len(t.record.under(0))
+	added := len(t.record.written(&record)) - len(t.record.under(0))
+	if s.added += added; added > 0 && s.secondKit {
+		t.excuseAdded(s, s.scratch[:keyBytes], &record)
+	}
 	s.put(s.scratch[:keyBytes], s.scratch[keyBytes:])
 }
 

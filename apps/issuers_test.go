@@ -66,6 +66,6 @@ func TestProvidersToTheMostPoolsCanBeFrozen(t *testing.T) {
 		}
 	}
 	fmt.Fprintf(&script, "alice: ledger freeze %s @bob; ledger freeze %[1]s @carol; ledger freeze %[1]s @dave; exchange heed; ledger heed\n", name(99))
-	fmt.Fprintf(&script, "read exchange holding @dave %s => %d\nread exchange pool 69 => %s %[1]s 30 0 0 0\n", name(99), (most+1)*1000000000000000, name(63))
+	fmt.Fprintf(&script, "read exchange holding @dave %s => %d\nread exchange pool 69 => %s %[1]s 30 0 0 0 1\n", name(99), (most+1)*1000000000000000, name(63))
 	start(t).Play(t, script.String())
 }

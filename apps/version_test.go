@@ -45,18 +45,33 @@ func TestRules3KeepTheResultsOfVersion4(t *testing.T) {
 	checkResults(t, underRules3())
 }
 
-func underRules3() []appkit.App {
-	all := apps.All()
+func TestRules4KeepTheResultsOfVersion5(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	checkResults(t, underRules4())
+}
+
+// underRules4 returns the twelve as they were before rules 5. Only three had rules 4.
+func underRules4() []appkit.App {
+	all := underRules3()
 	for i := range all {
-		if all[i].Rules > 3 {
-			all[i].Version, all[i].Rules = "4", 3
+		if slices.Contains(numbered, all[i].Name) {
+			all[i].Version, all[i].Rules = "5", 4
 		}
 	}
 	return all
 }
 
-func underRules2() []appkit.App {
+func underRules3() []appkit.App {
 	all := apps.All()
+	for i := range all {
+		all[i].Version, all[i].Rules, all[i].SecondKitRules = "4", 3, 0
+	}
+	return all
+}
+
+func underRules2() []appkit.App {
+	all := underRules3()
 	for i := range all {
 		all[i].Version, all[i].Rules = "3", 2
 	}
@@ -64,7 +79,7 @@ func underRules2() []appkit.App {
 }
 
 func underRules1() []appkit.App {
-	all := apps.All()
+	all := underRules3()
 	for i := range all {
 		all[i].Version, all[i].Rules, all[i].KitRules = "2", 1, 0
 	}

@@ -26,20 +26,22 @@ const returns = (...all) => leg.returned.push(...all), emit = (...event) => leg.
 // Issuers' policies. An order in the purse is [asset, subject, account, on].
 const heeds = () => leg.rules >= (leg.app in FIELDS ? 4 : 3) || (leg.app === "ledger" && leg.format >= 4);
 const hasWarrant = (asset) => leg.orders.some((o) => o[0] === asset && o[1] === "warrant"), warranted = (asset) => must(hasWarrant(asset), "no_warrant");
-function moves(asset, ...owners) {
-  const policy = heeds() && !hasWarrant(asset) && get("issuer_policy", asset);
-  for (const owner of policy ? owners : []) {
-    const [frozen, allowed] = get("issuer_standing", asset, owner) ?? [];
-    leg.barred ||= policy[0] === "true" || frozen === "true" || (policy[1] === "true" && allowed !== "true");
-  }
+function isBarred(asset, owner) {
+  const policy = heeds() && get("issuer_policy", asset);
+  if (!policy) return false;
+  const [frozen, allowed] = get("issuer_standing", asset, owner) ?? [];
+  return policy[0] === "true" || frozen === "true" || (policy[1] === "true" && allowed !== "true");
 }
+function moves(asset, ...owners) { leg.barred ||= !hasWarrant(asset) && owners.some((owner) => isBarred(asset, owner)); }
 function heed() {
   for (const [asset, subject, account, on] of leg.orders.filter((o) => o[1] !== "warrant")) {
     const policy = get("issuer_policy", asset) ?? put(["issuer_policy", asset], ["false", "false"]), standing = get("issuer_standing", asset, account) ?? ["false", "false"];
     const [record, at] = { paused: [policy, 0], restricted: [policy, 1], frozen: [standing, 0], allowed: [standing, 1] }[subject];
     record[at] = String(on);
     put(["issuer_standing", asset, account], standing.includes("true") ? standing : null);
-    if (leg.app === "exchange" && subject === "frozen" && on) withdrawFrozen(asset, account);
+  }
+  for (const [asset, subject, account, on] of leg.app === "exchange" ? leg.orders : []) {
+    if (on ? subject === "frozen" : leg.rules >= 5 && subject === "allowed" && get("issuer_policy", asset)[1] === "true") withdrawFrozen(asset, account);
   }
   if (leg.app === "ledger") leg.orders = [];
 }
@@ -98,22 +100,30 @@ const atLeast = (least, [asset, out]) => (must(out >= least && out >= 1n, "limit
 const keep = (asset, out) => add(me(), known(asset), out);
 
 const [PRICE, CASH, SHARES, SCALED, INDEX] = [1, 2, 3, 4, 5].map((f) => (i) => 5 * i + f), markets = () => get("markets");
-const owed = (i, s) => ceil(s * markets()[INDEX(i)], L), debt = (i) => owed(i, markets()[SCALED(i)]), worth = (i) => fit(markets()[CASH(i)] + debt(i));
+const valued = (n) => fit(leg.rules >= 5 ? min(n, 2n ** 64n - 1n) : n);
+const owed = (i, s) => ceil(s * markets()[INDEX(i)], L), debt = (i) => owed(i, markets()[SCALED(i)]), worth = (i) => valued(markets()[CASH(i)] + debt(i));
 const rate = (i) => 200n + (2000n * debt(i)) / worth(i);
 function accrue() {
   const m = markets();
   if (leg.now <= m[0]) return m;
-  if (m[0]) for (let i = 0; i < 4; i++) add(m, INDEX(i), (m[INDEX(i)] * rate(i) * (leg.now - m[0])) / 315360000000n);
+  for (let i = 0; m[0] && i < 4; i++) {
+    const before = m[INDEX(i)];
+    add(m, INDEX(i), (before * rate(i) * (leg.now - m[0])) / 315360000000n);
+    if (leg.rules >= 5 && worth(i) > 2n ** 63n) m[INDEX(i)] = before;
+  }
   m[0] = leg.now;
   return m;
 }
 function position(a) {
-  const m = markets(), sum = (f) => fit(f(0) + f(1) + f(2) + f(3));
-  return [sum((i) => (((a[4 + i] * worth(i)) / m[SHARES(i)]) * m[PRICE(i)]) / MILLION), sum((i) => ceil(owed(i, a[8 + i]) * m[PRICE(i)], MILLION))];
+  const m = markets(), sum = (f) => valued(f(0) + f(1) + f(2) + f(3));
+  return [sum((i) => (((a[4 + i] * worth(i)) / m[SHARES(i)]) * m[PRICE(i)]) / MILLION), sum((i) => (owed(i, a[8 + i]) * m[PRICE(i)] + MILLION - 1n) / MILLION)];
 }
 const healthy = (who = leg.sender) => { const [c, d] = position(acct(who)); must(d <= (c * 75n) / 100n, "unhealthy"); };
 const drawCash = (i, n, who = leg.sender) => { must(n <= markets()[CASH(i)], "liquidity"); markets()[CASH(i)] -= n; add(acct(who), i, n); };
-const leans = () => ASSETS.forEach((a, i) => me()[4 + i] && me().slice(8).some(Boolean) && moves(a, leg.sender));
+function leans() {
+  const [free, debts] = position(me().map((n, k) => (k >= 4 && k < 8 && isBarred(ASSETS[k - 4], leg.sender) ? 0n : n)));
+  if (leg.rules < 5 || debts > (free * 75n) / 100n) ASSETS.forEach((a, i) => me()[4 + i] && me().slice(8).some(Boolean) && moves(a, leg.sender));
+}
 function unsupply(who, i, n) {
   const m = accrue(), s = ceil(n * m[SHARES(i)], worth(i));
   debit(acct(who), 4 + i, s); m[SHARES(i)] -= s; drawCash(i, n, who); healthy(who); returns(s);
@@ -187,6 +197,7 @@ const live = (name) => { const r = get("name", name); return r && leg.now < r[1]
 const liveName = (name) => (must(live(name), "not_found"), live(name));
 const term = (s) => must(s >= 1n && s <= 86400n, "invalid");
 const openDeal = (d) => (must(d[4] === 0n, "closed"), d);
+const isWithheld = (d) => leg.rules >= 5 && isBarred("USD", d[1]) && !isBarred("USD", d[2]);
 const vested = (g) => (g[4] * min(g[3], max(leg.now, g[2]) - g[2])) / g[3];
 const median = (id) => find("feed", id).slice(1, 6).sort((a, b) => (a < b ? -1 : 1))[2];
 const openPoll = (p, choice) => { must(leg.now < p[2], "closed"); must(choice < 4n, "invalid"); return p; };
@@ -213,7 +224,8 @@ export const RULES = {
     "sell oapl": (p, a, n, least) => { traded(a, "purse"); keep(...atLeast(least, exchange(p, a, take(a, n)))); },
     "route ooapl": (p, q, a, n, least) => { traded(a, "purse"); give(...atLeast(least, exchange(q, ...exchange(p, a, take(a, n))))); },
     "add onmm": (p, s, ...most) => {
-      const pool = find("pool", p); positive(s);
+      const pool = find("pool", p); positive(s); // No pool is ever empty here.
+      if (leg.rules >= 5 && most[0] === s) for (const k of [0, 1]) must(10n * pool[3 + k] * most[1 - k] <= 11n * pool[4 - k] * most[k], "changed");
       for (const k of [0, 1]) { const cost = ceil(s * pool[3 + k], pool[5]); must(cost <= most[k], "limit"); charge(pool[k], cost); add(pool, 3 + k, cost); returns(pool[k], cost); }
       add(pool, 5, s); add(me(), 4 + Number(p), s);
     },
@@ -224,7 +236,7 @@ export const RULES = {
   },
   lending: {
     "supply an": (a, n) => {
-      const i = amountOf(a, n), m = accrue(); debit(me(), i, n);
+      const i = amountOf(a, n), m = accrue(); debit(me(), i, n); must(leg.rules < 5 || worth(i) + n <= 2n ** 62n, "limit");
       const s = fit((n * m[SHARES(i)]) / worth(i)); positive(s); add(me(), 4 + i, s); add(m, SHARES(i), s); add(m, CASH(i), n); moves(a, leg.sender); returns(s);
     },
     "withdraw an": (a, n) => { unsupply(leg.sender, amountOf(a, n), n); moves(a, leg.sender); leans(); },
@@ -266,10 +278,10 @@ export const RULES = {
   escrow: { ...till,
     "open r@@st": (r, payee, arbiter, s, t) => { create(r, [after(s), leg.sender, payee, arbiter, 0n, 0n]); tip(t); },
     "fund @r@@p": (c, r, payee, arbiter, p) => { const d = object(c, r); must(d[2] === payee && d[3] === arbiter, "changed"); add(openDeal(d), 5, payIn(d, p)); },
-    "release @r": (c, r) => { const d = openDeal(object(c, r)); only(d[1], d[3]); d[4] = 1n; },
+    "release @r": (c, r) => { const d = openDeal(object(c, r)); only(d[1], d[3]); d[4] = 1n; if (leg.rules >= 5 && d[5]) moves("USD", d[1], d[2]); },
     "refund @r": (c, r) => { const d = openDeal(object(c, r)); only(d[2], d[3]); d[4] = 2n; },
     "collect @r": (c, r) => { const d = object(c, r); must(d[4], "early"); only(d[4] === 1n ? d[2] : d[1]); must(d[5], "funds"); moves("USD", d[1]); collect(d[5]); d[5] = 0n; },
-    "seize @ra": (c, r, a) => { const d = object(c, r); warranted(a); must(a === "USD", "funds"); seizeAll(d, d[4] === 1n ? 2 : 1, 5); }, // Nothing is pledged here.
+    "seize @ra": (c, r, a) => { const d = object(c, r); warranted(a); must(a === "USD", "funds"); seizeAll(d, d[4] === 1n && !isWithheld(d) ? 2 : 1, 5); }, // Nothing is pledged here.
   },
   auction: { ...till,
     "list rst": (r, s, t) => { create(r, [after(s), leg.sender, after(s), leg.sender, 0n, 0n]); tip(t); },
@@ -325,7 +337,7 @@ function invoke([method, ...args]) {
   const kinds = [...name.split(" ")[1]], number = (v) => typeof v === "bigint";
   const fits = (v, k) => k === "p" ? number(v) || v === "all" : k === "@" ? v[0] === "@" : k === "#" ? /^0x.{64}$/.test(v)
     : "aw".includes(k) ? !number(v) && !/^(@|0x)/.test(v) : number(v);
-  const numbered = leg.rules >= 4 && leg.app in FIELDS && name.includes(" @r") && args.length === kinds.length + 1 && number(args.at(-1));
+  const numbered = leg.rules >= 4 && CREATED.includes(leg.app) && name.includes(" @r") && args.length === kinds.length + 1 && number(args.at(-1));
   leg.serial = numbered ? args.pop() : 0n;
   must(kinds.length === args.length && args.every((v, i) => fits(v, kinds[i])), "malformed");
   leg.barred = false;

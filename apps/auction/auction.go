@@ -16,7 +16,8 @@ const issuerRules = 4
 
 // App is the auction house.
 var App = appkit.App{
-	Name: "auction", Version: "5", Rules: 4, KitRules: 2, PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
+	Name: "auction", Version: "6", Rules: rule.Mended, KitRules: 2, SecondKitRules: rule.Mended,
+	PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
 	Run: till.With(issuerRules, appkit.Methods{
 		"list":    appkit.Returning(list),
 		"bid":     owned.Method(lots, bid),

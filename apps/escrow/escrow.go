@@ -16,7 +16,8 @@ const issuerRules = 4
 
 // App is the escrow service.
 var App = appkit.App{
-	Name: "escrow", Version: "5", Rules: 4, KitRules: 2, PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
+	Name: "escrow", Version: "6", Rules: rule.Mended, KitRules: 2, SecondKitRules: rule.Mended,
+	PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
 	Run: till.With(issuerRules, appkit.Methods{
 		"open":    appkit.Returning(open),
 		"fund":    owned.Method(deals, fund),
@@ -155,7 +156,10 @@ func release(leg *appkit.Leg, o *owned.Object[deal], _ struct{}) error {
 	if d.state != undecided {
 		return errDecided
 	}
-	d.state = released
+	if d.state = released; d.held > 0 && leg.Rules >= rule.Mended {
+		leg.Moves(till.Asset, d.payer)
+		leg.Moves(till.Asset, d.payee)
+	}
 	return rule.Only(leg, "payer or the arbiter", d.payer, d.arbiter)
 }
 
@@ -196,7 +200,9 @@ func seize(leg *appkit.Leg, o *owned.Object[deal], a struct{ asset string }) err
 	if held == 0 {
 		return appkit.Reject(rule.Funds, "there is nothing to seize")
 	}
-	if d.state == released {
+	// A deal has no list of its pledges, so a release cannot check them. But the payee cannot claim a barred payer's, which stay the payer's.
+	withheld := leg.Rules >= rule.Mended && leg.Barred(a.asset, d.payer) && !leg.Barred(a.asset, d.payee)
+	if d.state == released && !withheld {
 		return leg.Seize(d.payee, a.asset, held)
 	}
 	return leg.Seize(d.payer, a.asset, held)

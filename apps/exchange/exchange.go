@@ -13,7 +13,8 @@ import (
 
 // App is the exchange.
 var App = appkit.App{
-	Name: "exchange", Version: "4", Rules: openRules, KitRules: 2, PolicyRules: openRules, Frozen: withdrawFrozen, Genesis: genesis, Room: rule.RoomForAccounts,
+	Name: "exchange", Version: "6", Rules: rule.Mended, KitRules: 2, SecondKitRules: rule.Mended,
+	PolicyRules: openRules, Frozen: withdrawFrozen, Genesis: genesis, Room: rule.RoomForAccounts,
 	Run: appkit.Methods{
 		"trade":   appkit.Returning(trade),
 		"swap":    appkit.Returning(swap),
@@ -174,6 +175,11 @@ func add(leg *appkit.Leg, a stake) (sums [2]asset.Sum, _ error) {
 	if p.shares == 0 && (a.bound[0] != a.shares || a.bound[1] == 0) {
 		return sums, appkit.Reject(rule.Invalid, "an empty pool takes as much %s as shares, and some %s", p.assets[0], p.assets[1])
 	}
+	if p.shares > 0 && leg.Rules >= rule.Mended {
+		if err := p.checkPrice(a); err != nil {
+			return sums, err
+		}
+	}
 	provider := wallet{leg: leg, owner: leg.Sender}
 	for side, most := range a.bound {
 		cost := most // The first provider sets the price.
@@ -224,7 +230,9 @@ func (w *wallet) redeem(p pool, a stake) (sums [2]asset.Sum, _ error) {
 		_ = w.changeBalance(p.assets[side], change{amount: out}) // only a debit can fail
 		sums[side] = asset.Sum{Asset: p.assets[side], Amount: out}
 	}
-	p.shares = appkit.Sub(p.shares, a.shares)
+	if p.shares = appkit.Sub(p.shares, a.shares); p.shares == 0 && w.leg.Rules >= rule.Mended {
+		p.emptied++
+	}
 	pools.Set(w.leg, a.pool, p)
 	w.save()
 	return sums, nil

@@ -56,7 +56,7 @@ type withdrawal struct {
 
 var unwound = appkit.NewEvent[withdrawal]("unwound")
 
-// withdrawFrozen takes a frozen account out of every pool of that asset, where a friend could otherwise buy its share out.
+// withdrawFrozen takes a barred account out of every pool of that asset, where a friend could otherwise buy its share out.
 // It adds no record, since whoever has paid into a pool has a balance of both its sides.
 func withdrawFrozen(leg *appkit.Leg, name string, owner appkit.Address) {
 	w, left := wallet{leg: leg, owner: owner}, withdrawal{owner: owner, asset: name}

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"math/big"
 	"slices"
 
 	"tidewater.example/megablock/appkit"
@@ -17,6 +18,27 @@ type pool struct {
 	fee      uint64    `decimals:"2" unit:"%"` // in basis points of the input
 	reserves [2]uint64 `decimals:"6" unit_of:"assets"`
 	shares   uint64    `decimals:"6"`
+	emptied  uint64    `since:"5"` // how often its last provider has left
+}
+
+// checkPrice guards a provider whose bounds do not. Upper bounds on both costs pin the price only while a share's worth cannot fall,
+// and whoever opens an empty pool chooses that worth. So a call that would open the pool, and any call on one that can have been
+// opened anew since its sender looked, takes the ratio of its bounds for the price. A tenth either way costs it at most 0.12%.
+func (p *pool) checkPrice(s stake) error {
+	if p.emptied == 0 && s.bound[0] != s.shares {
+		return nil
+	}
+	product := func(a, b uint64, times int64) *big.Int {
+		n := new(big.Int).SetUint64(a)
+		return n.Mul(n, new(big.Int).SetUint64(b)).Mul(n, big.NewInt(times))
+	}
+	for side, reserve := range p.reserves {
+		if product(reserve, s.bound[1-side], 10).Cmp(product(p.reserves[1-side], s.bound[side], 11)) > 0 {
+			return appkit.Reject(rule.Changed, "the pool holds %d %s and %d %s: give bounds in that ratio, to within a tenth",
+				p.reserves[0], p.assets[0], p.reserves[1], p.assets[1])
+		}
+	}
+	return nil
 }
 
 // exchange puts a sum into the pool and returns what comes out.
@@ -52,8 +74,8 @@ func genesisPools(accounts int) (pools [Pools]pool) {
 	shares := appkit.Add(lockedShares, appkit.Mul(uint64(accounts), genesisShares(accounts)))
 	for i := 0; i < Pools; i += 2 {
 		pair := [2]string{asset.USD.String(), asset.Names[1+i/2]}
-		pools[i] = pool{pair, 5, [2]uint64{shares, shares}, shares}
-		pools[i+1] = pool{pair, 30, [2]uint64{shares, shares + shares/100}, shares}
+		pools[i] = pool{assets: pair, fee: 5, reserves: [2]uint64{shares, shares}, shares: shares}
+		pools[i+1] = pool{assets: pair, fee: 30, reserves: [2]uint64{shares, shares + shares/100}, shares: shares}
 	}
 	return pools
 }

@@ -14,7 +14,8 @@ const issuerRules = 4
 
 // App is the invoicing service.
 var App = appkit.App{
-	Name: "invoices", Version: "5", Rules: 4, KitRules: 2, PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
+	Name: "invoices", Version: "6", Rules: rule.Mended, KitRules: 2, SecondKitRules: rule.Mended,
+	PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
 	Run: till.With(issuerRules, appkit.Methods{
 		"issue":   appkit.Returning(issue),
 		"pay":     owned.Returning(invoices, pay),

@@ -9,7 +9,8 @@ import (
 
 // App is the ledger.
 var App = appkit.App{
-	Name: "ledger", Version: "4", Rules: 3, KitRules: 2, LeastRules: TallyRules, Genesis: genesis, Recount: recount, Room: rule.RoomForAccounts,
+	Name: "ledger", Version: "6", Rules: rule.Mended, KitRules: 2, SecondKitRules: rule.Mended,
+	LeastRules: TallyRules, Genesis: genesis, Recount: recount, Room: rule.RoomForAccounts,
 	PolicyRules: issuerRules, Controls: controls,
 	Run: appkit.Methods{
 		"transfer": appkit.Method(transfer),

@@ -10,10 +10,24 @@ import (
 const issuerRules = 3
 
 // leansOnCollateral follows a leg that has drawn money from a market. If the sender is left with a debt,
-// that has spent its collateral, as surely as a sale would have.
-func (a *account) leansOnCollateral(leg *appkit.Leg) {
+// that has spent its collateral, as surely as a sale would have. From [rule.Mended] on, that is so only if its debts need what is barred.
+func (a *account) leansOnCollateral(leg *appkit.Leg, b *book) {
+	if a.scaled == (asset.Amounts{}) {
+		return
+	}
+	if leg.Rules >= rule.Mended {
+		free := *a
+		for id, shares := range a.shares {
+			if shares > 0 && leg.Barred(asset.Names[id], leg.Sender) {
+				free.shares[id] = 0
+			}
+		}
+		if free == *a || b.position(&free).within(borrowLimit) {
+			return
+		}
+	}
 	for id, shares := range a.shares {
-		if shares > 0 && a.scaled != (asset.Amounts{}) {
+		if shares > 0 {
 			leg.Moves(asset.Names[id], leg.Sender)
 		}
 	}
@@ -49,9 +63,9 @@ func unwind(leg *appkit.Leg, a claim) (stake, error) {
 	if err != nil {
 		return stake{}, err
 	}
-	b, owner := accrued(leg, leg.Now), accounts.Get(leg, a.from)
+	b, owner := accrued(leg, leg.Now, leg.Rules), accounts.Get(leg, a.from)
 	sold, err := withdraw(&b, &owner, id, a.Amount)
-	books.Set(leg, b)
+	books.Set(leg, b.record)
 	accounts.Set(leg, a.from, owner)
 	return sold, err
 }

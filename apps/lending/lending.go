@@ -13,7 +13,8 @@ import (
 
 // App is lending.
 var App = appkit.App{
-	Name: "lending", Version: "4", Rules: issuerRules, KitRules: 2, PolicyRules: issuerRules, Genesis: genesis, Room: rule.RoomForAccounts,
+	Name: "lending", Version: "6", Rules: rule.Mended, KitRules: 2, SecondKitRules: rule.Mended,
+	PolicyRules: issuerRules, Genesis: genesis, Room: rule.RoomForAccounts,
 	Run: appkit.Methods{
 		"supply":    inMarket(supply),
 		"withdraw":  inMarket(withdraw),
@@ -46,7 +47,7 @@ type account struct {
 
 var (
 	accounts = appkit.NewTable[appkit.Address, account]("account")
-	books    = appkit.NewCell[book]("markets")
+	books    = appkit.NewCell[record]("markets")
 	operator = appkit.NewCell[appkit.Address]("operator")
 )
 
@@ -58,12 +59,12 @@ func genesis(g *appkit.Genesis) error {
 	}
 	operator.Set(g, first)
 	if len(g.Section.Holdings) == 0 {
-		m := market{index: indexUnit}
-		books.Set(g, book{markets: [...]market{m, m, m, m}})
+		m := totals{index: indexUnit}
+		books.Set(g, record{markets: markets{m, m, m, m}})
 		return nil
 	}
 	m := genesisMarket(len(g.Accounts))
-	books.Set(g, book{markets: [...]market{m, m, m, m}})
+	books.Set(g, record{markets: markets{m, m, m, m}})
 	balance, supplied, borrowed := genesisPosition(len(g.Accounts))
 	for _, address := range g.Accounts {
 		accounts.Set(g, address, account{asset.Each(balance), asset.Each(supplied), asset.Each(borrowed)})
@@ -79,16 +80,16 @@ func inMarket[V any](change func(b *book, a *account, id asset.ID, amount uint64
 		if err != nil {
 			return values, err
 		}
-		b, a := accrued(leg, leg.Now), accounts.Get(leg, leg.Sender)
+		b, a := accrued(leg, leg.Now, leg.Rules), accounts.Get(leg, leg.Sender)
 		before := a
 		if values, err = change(&b, &a, id, sum.Amount); err != nil {
 			return values, err
 		}
 		leg.Moves(sum.Asset, leg.Sender)
 		if a.balances[id] > before.balances[id] {
-			a.leansOnCollateral(leg)
+			a.leansOnCollateral(leg, &b)
 		}
-		books.Set(leg, b)
+		books.Set(leg, b.record)
 		accounts.Set(leg, leg.Sender, a)
 		return values, nil
 	})
@@ -103,9 +104,12 @@ func supply(b *book, a *account, id asset.ID, amount uint64) (stake, error) {
 	if err := rule.Debit(&a.balances[id], amount); err != nil {
 		return stake{}, err
 	}
-	m := &b.markets[id]
+	m := b.market(id)
 	if m.price == 0 { // Its debts would count as nothing.
 		return stake{}, appkit.Reject(rule.Early, "the operator has not priced %s", id)
+	}
+	if m.saturates && m.add(m.value(), amount) > mostSupplied {
+		return stake{}, appkit.Reject(rule.Limit, "a market takes no supply beyond a value of %d", uint64(mostSupplied))
 	}
 	shares := appkit.MulDiv(amount, m.shares, m.value())
 	if m.shares == 0 {
@@ -122,7 +126,7 @@ func supply(b *book, a *account, id asset.ID, amount uint64) (stake, error) {
 }
 
 func withdraw(b *book, a *account, id asset.ID, amount uint64) (stake, error) {
-	m := &b.markets[id]
+	m := b.market(id)
 	shares := appkit.MulDivUp(amount, m.shares, m.value())
 	if err := rule.Debit(&a.shares[id], shares); err != nil {
 		return stake{}, err
@@ -140,7 +144,7 @@ type debt struct {
 }
 
 func borrow(b *book, a *account, id asset.ID, amount uint64) (debt, error) {
-	m := &b.markets[id]
+	m := b.market(id)
 	if err := m.release(&a.balances[id], amount); err != nil {
 		return debt{}, err
 	}
@@ -154,7 +158,7 @@ func borrow(b *book, a *account, id asset.ID, amount uint64) (debt, error) {
 }
 
 func repay(b *book, a *account, id asset.ID, amount uint64) (debt, error) {
-	m := &b.markets[id]
+	m := b.market(id)
 	err := m.payOff(&a.scaled[id], &a.balances[id], amount)
 	return debt{m.owed(a.scaled[id])}, err
 }
@@ -170,13 +174,13 @@ func liquidate(leg *appkit.Leg, a struct {
 	if err != nil {
 		return stake{}, err
 	}
-	b := accrued(leg, leg.Now)
+	b := accrued(leg, leg.Now, leg.Rules)
 	seizedID, err := asset.Parse(a.seized)
 	if err != nil {
 		return stake{}, err
 	}
 	borrower, sender := accounts.Get(leg, a.borrower), accounts.Get(leg, leg.Sender)
-	m, seized := &b.markets[id], &b.markets[seizedID]
+	m, seized := b.market(id), b.market(seizedID)
 	switch {
 	case a.borrower == leg.Sender:
 		return stake{}, appkit.Reject(rule.Invalid, "the sender is the borrower")
@@ -198,7 +202,7 @@ func liquidate(leg *appkit.Leg, a struct {
 	leg.Moves(a.Asset, leg.Sender)
 	leg.Moves(a.seized, leg.Sender)
 	leg.Moves(a.seized, a.borrower)
-	books.Set(leg, b)
+	books.Set(leg, b.record)
 	accounts.Set(leg, a.borrower, borrower)
 	accounts.Set(leg, leg.Sender, sender)
 	return stake{shares}, nil
@@ -212,9 +216,9 @@ func setPrice(leg *appkit.Leg, a asset.Sum) error {
 	if err := rule.Only(leg, "operator", operator.Get(leg)); err != nil {
 		return err
 	}
-	b := accrued(leg, leg.Now)
+	b := accrued(leg, leg.Now, leg.Rules)
 	b.markets[id].price = a.Amount
-	books.Set(leg, b)
+	books.Set(leg, b.record)
 	return nil
 }
 
@@ -297,15 +301,15 @@ func settle(leg *appkit.Leg, a struct {
 	if err := rule.Debit(&sender.balances[id], appkit.Add(loan, fee)); err != nil {
 		return repayment{}, err
 	}
-	b := accrued(leg, leg.Now)
+	b := accrued(leg, leg.Now, leg.Rules)
 	rule.Credit(&b.markets[id].cash, fee)
-	books.Set(leg, b)
+	books.Set(leg, b.record)
 	accounts.Set(leg, leg.Sender, sender)
 	return repayment{loan, fee}, nil
 }
 
 func showPosition(q *appkit.Query, address appkit.Address) (position, error) {
-	b, a := accrued(q, q.Now), accounts.Get(q, address)
+	b, a := accrued(q, q.Now, q.Rules), accounts.Get(q, address)
 	return b.position(&a), nil
 }
 
@@ -319,6 +323,7 @@ func showMarket(q *appkit.Query, name asset.Name) (summary, error) {
 	if err != nil {
 		return summary{}, err
 	}
-	m := accrued(q, q.Now).markets[id]
+	b := accrued(q, q.Now, q.Rules)
+	m := b.market(id)
 	return summary{m.price, m.cash, m.debt(), m.rate()}, nil
 }

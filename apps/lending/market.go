@@ -23,12 +23,18 @@ const (
 	liquidationBonus = 105 // collateral seized, in percent of the debt paid
 )
 
-// A market lends one asset. Every rounding favours the market.
+// These bound a market's value from [rule.Mended] on, so that only a market of earlier rules can be out of range.
+const (
+	mostSupplied = 1 << 62 // beyond which it takes no supply
+	mostAccrued  = 1 << 63 // beyond which no interest takes it
+)
+
+// The totals of a market are its record.
 //
 // Interest costs the same however many accounts there are: a debt is stored
 // divided by an index that grows, and a supplier owns shares of the market's
 // value, which grows with it.
-type market struct {
+type totals struct {
 	price  uint64 `decimals:"6"`
 	cash   uint64 `decimals:"6" unit:"each"` // supplied and not lent
 	shares uint64 `decimals:"6"`             // of all suppliers
@@ -36,14 +42,29 @@ type market struct {
 	index  uint64 `decimals:"12"`
 }
 
-func (m *market) owed(scaled uint64) uint64 { return appkit.MulDivUp(scaled, m.index, indexUnit) }
-func (m *market) debt() uint64              { return m.owed(m.scaled) }
-func (m *market) rate() uint64              { return baseRate + appkit.MulDiv(rateSlope, m.debt(), m.value()) }
+// A market lends one asset. Every rounding favours the market.
+type market struct {
+	*totals
+	arithmetic
+}
+
+func (m market) owed(scaled uint64) uint64 { return m.mulDivUp(scaled, m.index, indexUnit) }
+func (m market) debt() uint64              { return m.owed(m.scaled) }
+func (m market) rate() uint64              { return baseRate + appkit.MulDiv(rateSlope, m.debt(), m.value()) }
 
 // value is what all shares are worth. It is a divisor, so an empty market counts as 1.
-func (m *market) value() uint64 { return max(1, appkit.Add(m.cash, m.debt())) }
+func (m market) value() uint64 { return max(1, m.add(m.cash, m.debt())) }
 
-func (m *market) covers(amount uint64) error {
+// accrue adds the interest of so many seconds.
+func (m market) accrue(seconds uint64) {
+	before := m.index
+	m.index = m.add(m.index, m.mulDiv(m.index, appkit.Mul(m.rate(), seconds), basisPoints*year))
+	if m.saturates && m.value() > mostAccrued {
+		m.index = before
+	}
+}
+
+func (m *totals) covers(amount uint64) error {
 	if amount > m.cash {
 		return appkit.Reject(codeLiquidity, "the market has only %d to lend", m.cash)
 	}
@@ -51,7 +72,7 @@ func (m *market) covers(amount uint64) error {
 }
 
 // release moves amount from the market's cash to a balance.
-func (m *market) release(balance *uint64, amount uint64) error {
+func (m market) release(balance *uint64, amount uint64) error {
 	if err := m.covers(amount); err != nil {
 		return err
 	}
@@ -61,7 +82,7 @@ func (m *market) release(balance *uint64, amount uint64) error {
 }
 
 // payOff pays amount of a scaled debt from a balance.
-func (m *market) payOff(scaled, balance *uint64, amount uint64) error {
+func (m market) payOff(scaled, balance *uint64, amount uint64) error {
 	if owed := m.owed(*scaled); amount > owed {
 		return appkit.Reject(rule.Limit, "only %d is owed", owed)
 	}
@@ -74,25 +95,31 @@ func (m *market) payOff(scaled, balance *uint64, amount uint64) error {
 	return nil
 }
 
-// A book is all the markets. It is one record because a check of an account's
-// health needs every one of them.
-type book struct {
+// A record has all the markets, because a check of an account's health needs every one of them.
+type record struct {
 	time    uint64 `unit:"time"` // up to which interest has accrued; 0 before the first leg
 	markets markets
 }
 
-type markets [asset.Count]market
+type markets [asset.Count]totals
 
 // SchemaTag implements [appkit.Tagged].
 func (markets) SchemaTag() reflect.StructTag { return asset.EachTag() }
 
+// A book is the markets under some rules.
+type book struct {
+	record
+	arithmetic
+}
+
+func (b *book) market(id asset.ID) market { return market{&b.markets[id], b.arithmetic} }
+
 // accrued returns the book with interest up to now.
-func accrued(state appkit.Reader, now uint64) book {
-	b := books.Get(state)
+func accrued(state appkit.Reader, now, rules uint64) book {
+	b := book{books.Get(state), arithmetic{saturates: rules >= rule.Mended}}
 	if now > b.time && b.time != 0 {
-		for id := range b.markets {
-			m := &b.markets[id]
-			rule.Credit(&m.index, appkit.MulDiv(m.index, appkit.Mul(m.rate(), now-b.time), basisPoints*year))
+		for id := range asset.Count {
+			b.market(id).accrue(now - b.time)
 		}
 	}
 	b.time = max(b.time, now)
@@ -105,11 +132,11 @@ type position struct {
 }
 
 func (b *book) position(a *account) (p position) {
-	for id := range b.markets {
-		m := &b.markets[id]
+	for id := range asset.Count {
+		m := b.market(id)
 		supplied := appkit.MulDiv(a.shares[id], m.value(), max(1, m.shares))
-		rule.Credit(&p.collateral, appkit.MulDiv(supplied, m.price, priceUnit))
-		rule.Credit(&p.debts, appkit.MulDivUp(m.owed(a.scaled[id]), m.price, priceUnit))
+		p.collateral = b.add(p.collateral, b.mulDiv(supplied, m.price, priceUnit))
+		p.debts = b.add(p.debts, b.mulDivUp(m.owed(a.scaled[id]), m.price, priceUnit))
 	}
 	return p
 }
@@ -139,11 +166,11 @@ func genesisPosition(accounts int) (balance, supplied, borrowed uint64) {
 	return balance, balance / 10, balance / 100
 }
 
-func genesisMarket(accounts int) market {
+func genesisMarket(accounts int) totals {
 	_, supplied, borrowed := genesisPosition(accounts)
 	shares := appkit.Add(lockedShares, appkit.Mul(uint64(accounts), supplied))
 	debt := uint64(accounts) * borrowed
-	return market{price: priceUnit, cash: shares - debt, shares: shares, scaled: debt, index: indexUnit}
+	return totals{price: priceUnit, cash: shares - debt, shares: shares, scaled: debt, index: indexUnit}
 }
 
 // Holdings returns what lending holds at a genesis with that many accounts.

@@ -14,7 +14,8 @@ const issuerRules = 3
 
 // App is the loyalty scheme.
 var App = appkit.App{
-	Name: "loyalty", Version: "4", Rules: 3, KitRules: 2, PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
+	Name: "loyalty", Version: "6", Rules: rule.Mended, KitRules: 2, SecondKitRules: rule.Mended,
+	PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
 	Run: till.With(issuerRules, appkit.Methods{
 		"visit":    registry.Method(cards, visit),
 		"purchase": registry.Returning(cards, purchase),

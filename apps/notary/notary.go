@@ -18,7 +18,8 @@ const issuerRules = 3
 
 // App is the notary.
 var App = appkit.App{
-	Name: "notary", Version: "4", Rules: 3, KitRules: 2, PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
+	Name: "notary", Version: "6", Rules: rule.Mended, KitRules: 2, SecondKitRules: rule.Mended,
+	PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
 	Run: till.With(issuerRules, appkit.Methods{
 		"stamp":   registry.Returning(books, stamp),
 		"certify": registry.Returning(books, certify),

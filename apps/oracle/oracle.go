@@ -18,7 +18,8 @@ const issuerRules = 3
 
 // App is the oracle.
 var App = appkit.App{
-	Name: "oracle", Version: "4", Rules: restrictable, KitRules: 2, PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
+	Name: "oracle", Version: "6", Rules: rule.Mended, KitRules: 2, SecondKitRules: rule.Mended,
+	PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
 	Run: till.With(issuerRules, appkit.Methods{
 		"report":  appkit.Method(report),
 		"fund":    registry.Method(feeds, fund),

@@ -15,7 +15,8 @@ const issuerRules = 3
 
 // App is the vesting service.
 var App = appkit.App{
-	Name: "vesting", Version: "4", Rules: 3, KitRules: 2, PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
+	Name: "vesting", Version: "6", Rules: rule.Mended, KitRules: 2, SecondKitRules: rule.Mended,
+	PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
 	Run: till.With(issuerRules, appkit.Methods{
 		"grant":   appkit.Method(create),
 		"fund":    owned.Method(grants, fund),

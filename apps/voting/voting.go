@@ -16,7 +16,8 @@ const issuerRules = 3
 
 // App is the voting service.
 var App = appkit.App{
-	Name: "voting", Version: "4", Rules: 3, KitRules: 2, PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
+	Name: "voting", Version: "6", Rules: rule.Mended, KitRules: 2, SecondKitRules: rule.Mended,
+	PolicyRules: issuerRules, Genesis: till.Genesis(genesis),
 	Run: till.With(issuerRules, appkit.Methods{
 		"signal":  registry.Method(polls, signal),
 		"vote":    registry.Method(polls, vote),

@@ -22,6 +22,9 @@ const (
 	Early    = "early"     // it is too soon
 )
 
+// Mended are the rules that all twelve have after their rules 3 or 4. Those that had no rules 4 skip that number.
+const Mended = 5
+
 // Positive rejects zero.
 func Positive(what string, n uint64) error {
 	if n == 0 {

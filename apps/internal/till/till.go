@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/apps/internal/rule"
+	"tidewater.example/megablock/genesis"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 	Asset = "USD"
 	// Opening is what it holds at a genesis with demonstration money.
 	Opening = 1_000_000_000_000_000
-	// MaxTip is the most that one leg may draw from it, unless its [Config] says otherwise.
+	// MaxTip is the most that one leg may draw from it, if it has opened with money, and its [Config] does not say otherwise.
 	MaxTip = 1000
 )
 
@@ -59,6 +60,9 @@ func Genesis(rest func(g *appkit.Genesis, operator appkit.Address)) func(*appkit
 		if err := g.Config(&config); err != nil {
 			return err
 		}
+		if config.MaxTip == nil && g.Section.Holdings[Asset] == 0 && g.Network.Format >= genesis.Format5 {
+			config.MaxTip = new(uint64) // The council may install it under earlier rules than [rule.Mended].
+		}
 		if config.MaxTip != nil {
 			maxTip.Set(g, Asset, *config.MaxTip)
 		}
@@ -100,7 +104,7 @@ func Tip(leg *appkit.Leg, tip uint64) error {
 		return nil
 	}
 	most, configured := maxTip.Lookup(leg, Asset)
-	if !configured {
+	if !configured && (leg.Rules < rule.Mended || leg.OpeningHoldings(Asset) > 0) {
 		most = MaxTip
 	}
 	if tip > most {

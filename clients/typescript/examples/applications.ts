@@ -41,7 +41,7 @@ export const exchange = application("exchange", {
   ],
   tables: [
     {"name":"account","arguments":[{"name":"address","type":"address"}],"values":[{"name":"balances.USD","type":"number","decimals":6,"unit":"USD"},{"name":"balances.EUR","type":"number","decimals":6,"unit":"EUR"},{"name":"balances.GBP","type":"number","decimals":6,"unit":"GBP"},{"name":"balances.CHF","type":"number","decimals":6,"unit":"CHF"},{"name":"shares.0","type":"number","decimals":6},{"name":"shares.1","type":"number","decimals":6},{"name":"shares.2","type":"number","decimals":6},{"name":"shares.3","type":"number","decimals":6},{"name":"shares.4","type":"number","decimals":6},{"name":"shares.5","type":"number","decimals":6}]},
-    {"name":"pool","arguments":[{"name":"number","type":"number"}],"values":[{"name":"assets.0","type":"text"},{"name":"assets.1","type":"text"},{"name":"fee","type":"number","decimals":2,"unit":"%"},{"name":"reserves.0","type":"number","decimals":6,"unit_of":"assets.0"},{"name":"reserves.1","type":"number","decimals":6,"unit_of":"assets.1"},{"name":"shares","type":"number","decimals":6}]},
+    {"name":"pool","arguments":[{"name":"number","type":"number"}],"values":[{"name":"assets.0","type":"text"},{"name":"assets.1","type":"text"},{"name":"fee","type":"number","decimals":2,"unit":"%"},{"name":"reserves.0","type":"number","decimals":6,"unit_of":"assets.0"},{"name":"reserves.1","type":"number","decimals":6,"unit_of":"assets.1"},{"name":"shares","type":"number","decimals":6},{"name":"emptied","type":"number","since":5}]},
   ],
   events: [
     {"name":"took","arguments":[{"name":"asset","type":"text"},{"name":"amount","type":"number","decimals":6,"unit_of":"asset"}]},

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/cmd/trial/internal/model"
 	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -39,7 +40,7 @@ func TestAnAmendmentThatIsIgnoredIsFound(t *testing.T) {
 	ledger := format.Text("ledger")
 	for text, motion := range map[string]format.Leg{
 		"which was suspended": client.NodeLeg("application", ledger, format.Text("state"), format.Text("suspended")),
-		"upgraded":            client.NodeLeg("application", ledger, format.Text("rules"), format.Uint(5)),
+		"upgraded":            client.NodeLeg("application", ledger, format.Text("rules"), format.Uint(model.NewestRules+1)),
 		"has 12 applications": client.NodeLeg("install", format.Text("counter"), format.Uint(1), format.Text("bundles"), format.Text("")),
 	} {
 		s := amendedStory(t, -1, motion)

@@ -125,7 +125,7 @@ func UnderRules(rules uint64, output format.Output) format.Output {
 	switch rules {
 	case 0:
 		return format.Output{}
-	case 1, 2, 3, NewestRules:
+	case 1, 2, 3, 4, NewestRules:
 		return output
 	}
 	values, events := output.Lists()

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"math/big"
 	"slices"
 
 	"tidewater.example/megablock/format"
@@ -18,6 +19,7 @@ type pool struct {
 	Fee     uint64
 	Reserve [2]uint64
 	Shares  uint64
+	Emptied added
 }
 
 func (p pool) worth() (worth Amounts) {
@@ -57,7 +59,7 @@ func foundExchange(app *application) {
 	size := liquidity + uint64(len(app.model.funded.addresses))*stake
 	var first [pools]pool
 	for p := range first {
-		first[p] = pool{[2]string{Assets[usd], Assets[1+p/2]}, 5, [2]uint64{size, size}, size}
+		first[p] = pool{[2]string{Assets[usd], Assets[1+p/2]}, 5, [2]uint64{size, size}, size, 0}
 		if p%2 == 1 {
 			first[p].Fee, first[p].Reserve[1] = 30, size+size/100
 		}
@@ -190,6 +192,9 @@ func (x exchange) withdrawFrozen(l *leg, asset int, owner format.Address) {
 	}
 	if count > 0 {
 		l.emit("unwound", owner.Value(), format.Text(l.nameOf(asset)), format.Uint(count))
+		if l.app.rules >= 5 && len(format.NewOutput(nil, l.events).Append(nil)) > len(format.EncodeCall("heed"))+format.OutputSlack {
+			l.events = l.events[:len(l.events)-1]
+		}
 	}
 }
 
@@ -217,6 +222,14 @@ func (x exchange) add(l *leg) {
 	id := l.uint(0)
 	p, shares, costs := x.pools.find(id), l.positive(1), [2]uint64{l.uint(2), l.uint(3)}
 	require(p.Shares > 0 || costs[0] == shares && costs[1] > 0, "invalid")
+	if l.app.rules >= 5 && p.Shares > 0 && (p.Emptied > 0 || costs[0] == shares) {
+		// This is the ratio of the pool's price to that of the bounds.
+		ratio := new(big.Rat)
+		if require(min(costs[0], costs[1]) > 0 || max(costs[0], costs[1]) == 0, "changed"); costs[0] > 0 {
+			ratio.Mul(fraction(p.Reserve[1], p.Reserve[0]), fraction(costs[0], costs[1]))
+			require(ratio.Cmp(fraction(10, 11)) >= 0 && ratio.Cmp(fraction(11, 10)) <= 0, "changed")
+		}
+	}
 	for side, most := range costs {
 		if p.Shares > 0 {
 			costs[side] = ceil(shares, p.Reserve[side], p.Shares)
@@ -229,6 +242,10 @@ func (x exchange) add(l *leg) {
 	x.changeShares(l.sender, id, raise, shares)
 	x.pools.set(id, p)
 	x.returnsBoth(l, p, costs)
+}
+
+func fraction(a, b uint64) *big.Rat {
+	return new(big.Rat).SetFrac(new(big.Int).SetUint64(a), new(big.Int).SetUint64(b))
 }
 
 func (x exchange) remove(l *leg) {
@@ -253,7 +270,9 @@ func (x exchange) redeem(owner format.Address, id, shares uint64, least [2]uint6
 		lower(&p.Reserve[side], out[side])
 		x.change(owner, x.asset(p, side), raise, out[side])
 	}
-	lower(&p.Shares, shares)
+	if lower(&p.Shares, shares); p.Shares == 0 && x.leg.app.rules >= 5 {
+		p.Emptied++
+	}
 	x.pools.set(id, p)
 	return out
 }

@@ -1,6 +1,10 @@
 package model
 
-import "tidewater.example/megablock/format"
+import (
+	"math"
+
+	"tidewater.example/megablock/format"
+)
 
 const (
 	priceUnit = 1_000_000
@@ -13,8 +17,25 @@ type borrower struct{ Balance, Shares, Scaled Amounts }
 
 type market struct{ Price, Cash, Shares, Scaled, Index uint64 }
 
-func (m market) owed(scaled uint64) uint64 { return ceil(scaled, m.Index, indexUnit) }
-func (m market) value() uint64             { return add(m.Cash, m.owed(m.Scaled)) }
+// valued returns the result of a formula that values a market or a position. From rules 5 on, one that is out of range is the largest number.
+func (l *leg) valued(formula func() uint64) (n uint64) {
+	if l.app.rules >= 5 {
+		defer func() {
+			if recover() != nil {
+				n = math.MaxUint64
+			}
+		}()
+	}
+	return formula()
+}
+
+func (m market) owed(l *leg, scaled uint64) uint64 {
+	return l.valued(func() uint64 { return ceil(scaled, m.Index, indexUnit) })
+}
+
+func (m market) value(l *leg) uint64 {
+	return l.valued(func() uint64 { return add(m.Cash, m.owed(l, m.Scaled)) })
+}
 
 type markets struct {
 	Time uint64
@@ -28,25 +49,31 @@ func (ms markets) cash() (cash Amounts) {
 	return cash
 }
 
-func (ms *markets) accrue(now uint64) {
+func (ms *markets) accrue(l *leg) {
+	now := l.now
 	if now <= ms.Time {
 		return
 	}
 	if ms.Time != 0 {
 		for a, m := range ms.Of {
-			rate := 200 + floor(2000, m.owed(m.Scaled), m.value())
-			raise(&ms.Of[a].Index, floor(m.Index, floor(rate, now-ms.Time, 1), rateYear))
+			rate := 200 + floor(2000, m.owed(l, m.Scaled), m.value(l))
+			m.Index = l.valued(func() uint64 { return add(m.Index, floor(m.Index, floor(rate, now-ms.Time, 1), rateYear)) })
+			if l.app.rules < 5 || m.value(l) <= 1<<63 {
+				ms.Of[a] = m
+			}
 		}
 	}
 	ms.Time = now
 }
 
 // within reports whether an account's debts are at most so many percent of its collateral.
-func (ms *markets) within(b borrower, percent uint64) bool {
+func (ms *markets) within(l *leg, b borrower, percent uint64) bool {
 	var collateral, debts uint64
 	for a, m := range ms.Of {
-		raise(&collateral, floor(floor(b.Shares[a], m.value(), m.Shares), m.Price, priceUnit))
-		raise(&debts, ceil(m.owed(b.Scaled[a]), m.Price, priceUnit))
+		collateral = l.valued(func() uint64 {
+			return add(collateral, floor(floor(b.Shares[a], m.value(l), m.Shares), m.Price, priceUnit))
+		})
+		debts = l.valued(func() uint64 { return add(debts, ceil(m.owed(l, b.Scaled[a]), m.Price, priceUnit)) })
 	}
 	return debts <= floor(collateral, percent, 100)
 }
@@ -64,7 +91,8 @@ func (v *visit) market() *market { return &v.markets.Of[v.asset] }
 func (v *visit) supply(l *leg) {
 	m := v.market()
 	debit(&v.account.Balance[v.asset], v.amount)
-	shares := l.returns(floor(v.amount, m.Shares, m.value()))
+	require(l.app.rules < 5 || v.amount <= 1<<62 && m.value(l) <= 1<<62-v.amount, "limit")
+	shares := l.returns(floor(v.amount, m.Shares, m.value(l)))
 	require(shares > 0, "invalid")
 	raise(&v.account.Shares[v.asset], shares)
 	raise(&m.Shares, shares)
@@ -73,17 +101,26 @@ func (v *visit) supply(l *leg) {
 
 func (v *visit) withdraw(l *leg) {
 	m := v.market()
-	shares := l.returns(ceil(v.amount, m.Shares, m.value()))
+	shares := l.returns(ceil(v.amount, m.Shares, m.value(l)))
 	debit(&v.account.Shares[v.asset], shares)
 	lower(&m.Shares, shares)
 	v.drawCash()
-	require(v.markets.within(v.account, 75), "unhealthy")
+	require(v.markets.within(l, v.account, 75), "unhealthy")
 }
 
 // leaning is the steps of a method that draws cash, and then moves the collateral of a sender with debts.
 func leaning(steps func(*visit, *leg)) func(*visit, *leg) {
 	return func(v *visit, l *leg) {
 		steps(v, l)
+		free := v.account
+		for asset := range free.Shares {
+			if l.isBarred(asset, l.sender) {
+				free.Shares[asset] = 0
+			}
+		}
+		if l.app.rules >= 5 && v.markets.within(l, free, 75) {
+			return
+		}
 		for asset, shares := range v.account.Shares {
 			if shares > 0 && v.account.Scaled != (Amounts{}) {
 				l.moves(asset, l.sender)
@@ -98,13 +135,13 @@ func (v *visit) borrow(l *leg) {
 	scaled := ceil(v.amount, indexUnit, m.Index)
 	raise(&v.account.Scaled[v.asset], scaled)
 	raise(&m.Scaled, scaled)
-	require(v.markets.within(v.account, 75), "unhealthy")
-	l.returns(m.owed(v.account.Scaled[v.asset]))
+	require(v.markets.within(l, v.account, 75), "unhealthy")
+	l.returns(m.owed(l, v.account.Scaled[v.asset]))
 }
 
 func (v *visit) repay(l *leg) {
-	v.payOff(&v.account)
-	l.returns(v.market().owed(v.account.Scaled[v.asset]))
+	v.payOff(l, &v.account)
+	l.returns(v.market().owed(l, v.account.Scaled[v.asset]))
 }
 
 func (v *visit) drawCash() {
@@ -113,9 +150,9 @@ func (v *visit) drawCash() {
 	raise(&v.account.Balance[v.asset], v.amount)
 }
 
-func (v *visit) payOff(debtor *borrower) {
+func (v *visit) payOff(l *leg, debtor *borrower) {
 	m := v.market()
-	require(v.amount <= m.owed(debtor.Scaled[v.asset]), "limit")
+	require(v.amount <= m.owed(l, debtor.Scaled[v.asset]), "limit")
 	scaled := min(debtor.Scaled[v.asset], floor(v.amount, indexUnit, m.Index))
 	debtor.Scaled[v.asset] -= scaled
 	lower(&m.Scaled, scaled)
@@ -147,7 +184,7 @@ func foundLending(app *application) {
 	app.on("price asset price", func(l *leg) {
 		asset, price, ms := l.asset(0), l.positive(1), x.markets.load()
 		require(l.sender == x.operator.load(), "denied")
-		ms.accrue(l.now)
+		ms.accrue(l)
 		ms.Of[asset].Price = price
 		x.markets.store(ms)
 	})
@@ -179,7 +216,7 @@ func foundLending(app *application) {
 	app.onIssuers("unwind @from asset amount", func(l *leg) {
 		v := visit{x.markets.load(), x.accounts.get(l.address(0)), l.asset(1), l.positive(2)}
 		l.warranted(1)
-		v.markets.accrue(l.now)
+		v.markets.accrue(l)
 		v.withdraw(l)
 		x.markets.store(v.markets)
 		x.accounts.set(l.address(0), v.account)
@@ -192,7 +229,7 @@ func (x lending) visit(first int, steps func(*visit, *leg)) func(*leg) {
 	v := new(visit)
 	return func(l *leg) {
 		*v = visit{x.markets.load(), x.accounts.get(l.sender), l.asset(first), l.positive(first + 1)}
-		v.markets.accrue(l.now)
+		v.markets.accrue(l)
 		steps(v, l)
 		l.moves(v.asset, l.sender)
 		x.markets.store(v.markets)
@@ -204,12 +241,12 @@ func (x lending) liquidate(v *visit, l *leg) {
 	address, seized := l.address(0), l.asset(3)
 	require(address != l.sender, "invalid")
 	debtor := x.accounts.get(address)
-	require(!v.markets.within(debtor, 85), "healthy")
-	require(v.amount <= ceil(v.market().owed(debtor.Scaled[v.asset]), 1, 2), "limit")
-	v.payOff(&debtor)
+	require(!v.markets.within(l, debtor, 85), "healthy")
+	require(v.amount <= ceil(v.market().owed(l, debtor.Scaled[v.asset]), 1, 2), "limit")
+	v.payOff(l, &debtor)
 	from := v.markets.Of[seized]
 	worth := floor(floor(v.amount, v.market().Price, from.Price), 105, 100)
-	shares := l.returns(floor(worth, from.Shares, from.value()))
+	shares := l.returns(floor(worth, from.Shares, from.value(l)))
 	debit(&debtor.Shares[seized], shares)
 	raise(&v.account.Shares[seized], shares)
 	l.moves(seized, l.sender, address)
@@ -226,7 +263,7 @@ func (x lending) settle(l *leg) {
 	fee, account, ms := ceil(loan, 5, 10000), x.accounts.get(l.sender), x.markets.load()
 	raise(&account.Balance[asset], n)
 	debit(&account.Balance[asset], add(loan, fee))
-	ms.accrue(l.now)
+	ms.accrue(l)
 	raise(&ms.Of[asset].Cash, fee)
 	l.returns(loan)
 	l.returns(fee)

@@ -120,8 +120,8 @@ func New(g *genesis.Genesis, accounts []format.Address) (*Model, error) {
 	return m, nil
 }
 
-// NewestRules are the newest that the document describes, and those that an application starts under. For most they equal rules 2 or 3.
-const NewestRules = 4
+// NewestRules are the newest that the document describes, and those that an application starts under.
+const NewestRules = 5
 
 // SetRules puts one of the twelve under some rules.
 func (m *Model) SetRules(app string, rules uint64) { m.app(app).rules = rules }

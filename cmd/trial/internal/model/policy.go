@@ -44,8 +44,13 @@ func foundPolicies(app *application) {
 		app.policies.since = 4
 	}
 	app.onIssuers("heed", func(l *leg) {
-		for _, o := range slices.SortedFunc(slices.Values(l.purse.orders), func(a, b order) int { return bytes.Compare(l.terms(a), l.terms(b)) }) {
-			if app.policies.apply(l.nameOf(o.asset), o); o.subject == "frozen" && o.on && app.frozen != nil {
+		orders := slices.SortedFunc(slices.Values(l.purse.orders), func(a, b order) int { return bytes.Compare(l.terms(a), l.terms(b)) })
+		for _, o := range orders {
+			app.policies.apply(l.nameOf(o.asset), o)
+		}
+		for _, o := range orders {
+			delisted := app.rules >= 5 && o.subject == "allowed" && !o.on && app.policies.assets.get(l.nameOf(o.asset)).Restricted == yes
+			if (delisted || o.subject == "frozen" && o.on) && app.frozen != nil {
 				app.frozen(l, o.asset, o.account)
 			}
 		}
@@ -128,15 +133,18 @@ func (l *leg) hasWarrant(asset int) bool {
 
 // moves notes that the leg is barred, if some of the owners may not move the asset.
 func (l *leg) moves(asset int, owners ...format.Address) {
-	p := l.app.policies
-	if p.assets.size() == 0 || !l.app.has(policyRules) || l.hasWarrant(asset) {
-		return
-	}
-	terms := p.assets.get(l.nameOf(asset))
 	for _, owner := range owners {
-		s := p.standings.get(standingID{l.nameOf(asset), owner})
-		l.barred = l.barred || terms.Paused == yes || s.Frozen == yes || terms.Restricted == yes && s.Allowed != yes
+		l.barred = l.barred || l.isBarred(asset, owner) && !l.hasWarrant(asset)
 	}
+}
+
+func (l *leg) isBarred(asset int, owner format.Address) bool {
+	p := l.app.policies
+	if p.assets.size() == 0 || !l.app.has(policyRules) {
+		return false
+	}
+	terms, s := p.assets.get(l.nameOf(asset)), p.standings.get(standingID{l.nameOf(asset), owner})
+	return terms.Paused == yes || s.Frozen == yes || terms.Restricted == yes && s.Allowed != yes
 }
 
 // warranted returns the asset that an argument names, if the purse has its warrant.

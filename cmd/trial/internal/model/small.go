@@ -37,7 +37,9 @@ func foundEscrow(app *application) {
 	app.on("release @payer reference serial", deals.update(func(l *leg, d *deal) bool {
 		require(d.State == open, "closed")
 		require(l.sender == d.Payer || l.sender == d.Arbiter, "denied")
-		d.State = released
+		if d.State = released; app.rules >= 5 && d.Held > 0 {
+			l.moves(usd, d.Payer, d.Payee)
+		}
 		return true
 	}))
 	app.on("refund @payer reference serial", deals.update(func(l *leg, d *deal) bool {
@@ -91,7 +93,7 @@ func foundEscrow(app *application) {
 		if pledges.delete(id); asset == usd {
 			held, d.Held = add(held, d.Held), 0
 		}
-		if d.State == released {
+		if d.State == released && (app.rules < 5 || !l.isBarred(asset, d.Payer) || l.isBarred(asset, d.Payee)) {
 			owner = d.Payee
 		}
 		l.seize(owner, asset, held)
@@ -191,25 +193,25 @@ func foundVesting(app *application) {
 		grants.create(l, 0, grant{Beneficiary: l.address(1), Start: l.now, Seconds: l.positive(2), Total: l.portion(3, usd)})
 		l.moves(usd, l.address(1))
 	})
-	app.on("fund @grantor reference portion", grants.update(func(l *leg, g *grant) bool {
+	app.on("fund @grantor reference portion serial", grants.update(func(l *leg, g *grant) bool {
 		raise(&g.Total, l.portion(2, usd))
 		l.moves(usd, g.Beneficiary)
 		return true
 	}))
-	app.on("release @grantor reference tip", grants.update(func(l *leg, g *grant) bool {
+	app.on("release @grantor reference tip serial", grants.update(func(l *leg, g *grant) bool {
 		g.Released = max(g.Released, floor(g.Total, min(g.Seconds, max(l.now, g.Start)-g.Start), g.Seconds))
 		raise(&g.Releases, 1)
 		till.tip(l)
 		return true
 	}))
-	app.on("claim @grantor reference", grants.update(func(l *leg, g *grant) bool {
+	app.on("claim @grantor reference serial", grants.update(func(l *leg, g *grant) bool {
 		require(l.sender == g.Beneficiary, "denied")
 		require(g.Released > g.Claimed, "funds")
 		l.give(usd, l.returns(g.Released-g.Claimed))
 		g.Claimed = g.Released
 		return true
 	}))
-	app.onIssuers("seize @grantor reference", grants.update(func(l *leg, g *grant) bool {
+	app.onIssuers("seize @grantor reference serial", grants.update(func(l *leg, g *grant) bool {
 		l.seize(g.Beneficiary, usd, g.Total-g.Claimed)
 		g.Total, g.Released = g.Claimed, g.Claimed
 		return true

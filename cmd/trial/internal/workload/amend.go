@@ -29,8 +29,8 @@ const (
 const (
 	// Added is the application that [Install] adds. Its one method, count, returns how often it has run.
 	Added = "counter"
-	// UpgradedRules are those after an [Upgrade]. Under them each leg ends with the event "upgraded 5".
-	UpgradedRules = 5
+	// UpgradedRules are those after an [Upgrade]. Under them each leg ends with the event "upgraded 6".
+	UpgradedRules = 6
 )
 
 // Amendments returns those of some phases that make a change.
