@@ -18,7 +18,7 @@ import (
 //
 //   - An ed25519.PublicKey. It is given the message itself.
 //   - An *ecdsa.PublicKey on P-256, as a hardware module or a cloud service has. It is given the message's SHA-256, and returns ASN.1 or 64 bytes.
-//   - A [format.PublicKey], for secp256k1 too, which signs likewise. A passkey is given that hash as its challenge, and
+//   - A [format.PublicKey], for secp256k1 too, which signs likewise. One from [format.NewPasskey] is given that hash as its challenge, and
 //     returns what [format.KeyKind.Signature] makes of its signature, and then its assertion.
 func AddressOf(signer crypto.Signer) (format.Address, error) {
 	who, err := identify(signer)
@@ -62,7 +62,7 @@ func signWith(signer crypto.Signer, claim format.Claim, message []byte) (_ forma
 		claim.Signature, err = signer.Sign(rand.Reader, message, crypto.Hash(0))
 	} else {
 		digest := format.Sum(message)
-		if claim.Signature, err = signer.Sign(rand.Reader, digest[:], crypto.SHA256); err == nil && claim.Public.Kind != format.Passkey {
+		if claim.Signature, err = signer.Sign(rand.Reader, digest[:], crypto.SHA256); err == nil && !claim.Public.Kind.Asserts() {
 			claim.Signature, err = claim.Public.Kind.Signature(claim.Signature)
 		}
 	}

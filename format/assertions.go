@@ -11,7 +11,7 @@ import (
 
 func (s Sections) isPasskey(name Address) bool {
 	key := s.keyNamed(name)
-	return key != nil && key.Kind == Passkey
+	return key != nil && key.Kind.Asserts()
 }
 
 // appendAssertions takes what follows the first 64 bytes of the sender's signature.
@@ -38,7 +38,7 @@ func (d Draft) appendAssertions(b []byte, sender Address, own []byte) []byte {
 func (t *tail) readSigners(r *codec.Reader, sender Address) {
 	opened := false
 	read := func(name Address) (key *PublicKey, assertion []byte) {
-		if key = t.keyNamed(name); key == nil || key.Kind != Passkey {
+		if key = t.keyNamed(name); key == nil || !key.Kind.Asserts() {
 			return key, nil
 		}
 		if opened = opened || r.Skip(sectionAssertions); !opened {

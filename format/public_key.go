@@ -11,7 +11,9 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/decred/dcrd/dcrec/secp256k1/v4"
 	k1 "github.com/decred/dcrd/dcrec/secp256k1/v4/ecdsa"
@@ -29,26 +31,31 @@ type KeyKind uint8
 const (
 	// P256 is ECDSA on NIST's curve, which every hardware module and cloud service offers.
 	P256 KeyKind = 1 + iota
-	// Passkey is a key of that curve which signs through WebAuthn, and only once it has verified its user.
+	// Passkey is the first form of [BoundPasskey], for which any page of its site's domain or of a subdomain can sign. Make no new one.
 	Passkey
 	// Secp256k1 is ECDSA on the curve of Bitcoin and Ethereum.
 	Secp256k1
+	// BoundPasskey is a key of P-256 which signs through WebAuthn, only at one origin, and only once it has verified its user. It takes charter format 5.
+	BoundPasskey
 )
 
 // keyKinds has each kind's name, and as how many bytes a signature of it is priced. That follows the time to check one, and a passkey's size.
 var keyKinds = map[KeyKind]struct {
 	name  string
 	bytes int
-}{P256: {"p256", 600}, Passkey: {"passkey", 1100}, Secp256k1: {"secp256k1", 1200}}
+}{P256: {"p256", 600}, Passkey: {"passkey", 1100}, Secp256k1: {"secp256k1", 1200}, BoundPasskey: {"bound-passkey", 1100}}
 
 func (k KeyKind) String() string { return keyKinds[k].name }
+
+// Asserts reports whether a signature of the kind ends in WebAuthn's assertion.
+func (k KeyKind) Asserts() bool { return k == Passkey || k == BoundPasskey }
 
 const (
 	// MaxAssertionBytes bounds what follows the 64 bytes of a passkey's signature: the length of its authenticator's data, that data, and its client's.
 	MaxAssertionBytes = 512
 
 	pointBytes     = 33
-	publicKeyBytes = 1 + pointBytes + 1
+	publicKeyBytes = 1 + pointBytes + 1 // without a binding
 	tagKeyName     = 'E'
 )
 
@@ -58,16 +65,36 @@ type PublicKey struct {
 	Point [pointBytes]byte // compressed, as in SEC 1
 	// Nonce makes its name pass [Address.IsKey], so that a mistyped member of a policy is noticed as for any other key.
 	Nonce byte
+	// Binding is that of a [BoundPasskey] to its site and origin, and otherwise zero.
+	Binding Hash
 }
 
 // NewPublicKey returns the key at a point, which may be compressed. It takes about a millisecond.
 func NewPublicKey(kind KeyKind, point []byte) (PublicKey, error) {
-	k := PublicKey{Kind: kind}
+	if kind == BoundPasskey {
+		return PublicKey{}, fmt.Errorf("%w: a passkey needs its site and origin", ErrMalformed)
+	}
+	return PublicKey{Kind: kind}.at(point)
+}
+
+// NewPasskey is [NewPublicKey] for a [BoundPasskey]. Its site is WebAuthn's RP ID, such as "bank.example",
+// and its origin is that of the pages that may sign, as a browser writes it, such as "https://wallet.bank.example".
+func NewPasskey(point []byte, site, origin string) (PublicKey, error) {
+	if u, err := url.Parse(origin); err != nil || origin != strings.ToLower(u.Scheme+"://"+u.Host) || !strings.HasSuffix("."+u.Hostname(), "."+site) {
+		return PublicKey{}, fmt.Errorf("%w: %q is no origin of the site %q, so the passkey could never sign", ErrMalformed, origin, site)
+	}
+	siteSum := Sum([]byte(site))
+	return PublicKey{Kind: BoundPasskey, Binding: bindingOf(siteSum[:], []byte(origin))}.at(point)
+}
+
+func bindingOf(siteSum, origin []byte) Hash { return Sum(slices.Concat(siteSum, origin)) }
+
+func (k PublicKey) at(point []byte) (PublicKey, error) {
 	if copy(k.Point[:], point); len(point) == 2*pointBytes-1 && point[0] == 4 {
 		k.Point[0], point = 2|point[len(point)-1]&1, k.Point[:]
 	}
-	if kind.String() == "" || len(point) != pointBytes || k.decode() == nil {
-		return k, fmt.Errorf("%w: that is no public key of the kind %q", ErrMalformed, kind)
+	if k.Kind.String() == "" || len(point) != pointBytes || k.decode() == nil {
+		return k, fmt.Errorf("%w: that is no public key of the kind %q", ErrMalformed, k.Kind)
 	}
 	for !k.Address().IsKey() && k.Nonce < 255 {
 		k.Nonce++
@@ -76,7 +103,10 @@ func NewPublicKey(kind KeyKind, point []byte) (PublicKey, error) {
 }
 
 func (k PublicKey) append(b []byte) []byte {
-	return append(append(append(b, byte(k.Kind)), k.Point[:]...), k.Nonce)
+	if b = append(append(append(b, byte(k.Kind)), k.Point[:]...), k.Nonce); k.Kind == BoundPasskey {
+		b = append(b, k.Binding[:]...)
+	}
+	return b
 }
 
 // Address returns the key's name.
@@ -89,9 +119,9 @@ func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, 
 
 // UnmarshalText implements [encoding.TextUnmarshaler].
 func (k *PublicKey) UnmarshalText(text []byte) (err error) {
-	var b [publicKeyBytes]byte
-	if err = unhex(b[:], text); err == nil {
-		*k, err = codec.Parse(b[:], readPublicKey)
+	b := make([]byte, max(publicKeyBytes, len(text)/2))
+	if err = unhex(b, text); err == nil {
+		*k, err = codec.Parse(b, readPublicKey)
 	}
 	return err
 }
@@ -101,7 +131,9 @@ func readPublicKey(r *codec.Reader) (k PublicKey) {
 		r.Fail("a key of an unknown kind")
 	}
 	r.Fill(k.Point[:])
-	k.Nonce = r.Byte()
+	if k.Nonce = r.Byte(); k.Kind == BoundPasskey {
+		r.Fill(k.Binding[:])
+	}
 	return k
 }
 
@@ -213,9 +245,9 @@ func (k *PublicKey) decode() func(digest Hash, r, s *big.Int) bool {
 // verify takes a signature of 64 bytes, and after a passkey's its assertion.
 func (k *PublicKey) verify(message, signature []byte) bool {
 	digest, ok := Sum(message), len(signature) == ed25519.SignatureSize
-	if k.Kind == Passkey && len(signature) > ed25519.SignatureSize {
-		digest, ok = assertedDigest(digest, signature[ed25519.SignatureSize:])
-	} else if k.Kind == Passkey {
+	if k.Kind.Asserts() && len(signature) > ed25519.SignatureSize {
+		digest, ok = k.assertedDigest(digest, signature[ed25519.SignatureSize:])
+	} else if k.Kind.Asserts() {
 		return false
 	}
 	check := k.decode()
@@ -228,7 +260,7 @@ func (k *PublicKey) verify(message, signature []byte) bool {
 
 // assertedDigest returns what an authenticator has signed, if its user was present and verified, and its client was given the challenge.
 // The client's data is JSON, but WebAuthn fixes its beginning, so that it can be compared as bytes.
-func assertedDigest(challenge Hash, assertion []byte) (Hash, bool) {
+func (k *PublicKey) assertedDigest(challenge Hash, assertion []byte) (Hash, bool) {
 	const flagsAt, leastBytes, presentAndVerified = 32, 37, 0b101
 	r := codec.NewReader(assertion)
 	authenticator, client := r.Bytes(MaxAssertionBytes, "authenticator data"), r.Take(r.Len())
@@ -237,5 +269,13 @@ func assertedDigest(challenge Hash, assertion []byte) (Hash, bool) {
 		return Hash{}, false
 	}
 	clientSum := Sum(client)
-	return Sum(slices.Concat(authenticator, clientSum[:])), true
+	return Sum(slices.Concat(authenticator, clientSum[:])), k.Kind == Passkey || k.isBoundTo(authenticator[:flagsAt], client[len(start):])
+}
+
+// isBoundTo reports whether an assertion is for the key's site, and was asked for by a page of its origin that no other origin has framed.
+// It takes what follows the challenge in the client's data. Some browsers leave out crossOrigin, and some escape slashes.
+func (k *PublicKey) isBoundTo(siteSum, client []byte) bool {
+	client, named := bytes.CutPrefix(client, []byte(`,"origin":"`))
+	origin, rest, closed := bytes.Cut(client, []byte(`"`))
+	return named && closed && bindingOf(siteSum, bytes.ReplaceAll(origin, []byte(`\/`), []byte(`/`))) == k.Binding && !bytes.Contains(rest, []byte(`"crossOrigin":true`))
 }

@@ -15,6 +15,7 @@ import (
 	k1 "github.com/decred/dcrd/dcrec/secp256k1/v4/ecdsa"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -24,6 +25,7 @@ type otherKey struct {
 	signDigest func(format.Hash) []byte
 	flags      byte
 	ceremony   string
+	site, page string // which is what follows the challenge
 }
 
 func newOtherKey(kind format.KeyKind) *otherKey {
@@ -33,21 +35,26 @@ func newOtherKey(kind format.KeyKind) *otherKey {
 	}
 	key := must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
 	sign := func(h format.Hash) []byte { return must.Get(ecdsa.SignASN1(rand.Reader, key, h[:])) }
-	return &otherKey{must.Get(format.NewPublicKey(kind, must.Get(key.PublicKey.Bytes()))), sign, 0b101, "webauthn.get"}
+	public, err := format.NewPublicKey(kind, must.Get(key.PublicKey.Bytes()))
+	if kind == format.BoundPasskey {
+		public, err = format.NewPasskey(must.Get(key.PublicKey.Bytes()), "bank.example", "https://bank.example")
+	}
+	return &otherKey{must.Get(public, err), sign, 0b101, "webauthn.get", "bank.example", `,"origin":"https://bank.example"}`}
 }
 
 func (k *otherKey) claim(message []byte) format.Claim {
 	digest, assertion := format.Sum(message), []byte(nil)
-	if k.Kind == format.Passkey {
-		authenticator := append(make([]byte, 32), k.flags, 0, 0, 0, 1)
-		client := []byte(`{"type":"` + k.ceremony + `","challenge":"` + base64.RawURLEncoding.EncodeToString(digest[:]) + `","origin":"https://bank.example"}`)
+	if k.Kind.Asserts() {
+		site := format.Sum([]byte(k.site))
+		authenticator := append(site[:], k.flags, 0, 0, 0, 1)
+		client := []byte(`{"type":"` + k.ceremony + `","challenge":"` + base64.RawURLEncoding.EncodeToString(digest[:]) + `"` + k.page)
 		clientSum := format.Sum(client)
 		digest, assertion = format.Sum(slices.Concat(authenticator, clientSum[:])), slices.Concat([]byte{byte(len(authenticator))}, authenticator, client)
 	}
 	return format.Claim{Key: k.Address(), Public: &k.PublicKey, Message: message, Signature: append(must.Get(k.Kind.Signature(k.signDigest(digest))), assertion...)}
 }
 
-var otherKinds = []format.KeyKind{format.P256, format.Passkey, format.Secp256k1}
+var otherKinds = []format.KeyKind{format.P256, format.Passkey, format.Secp256k1, format.BoundPasskey}
 
 // sentBy returns a transaction that a key sends, and that one of each kind seals before it is known who will.
 func sentBy(sender *otherKey) *format.Tx {
@@ -66,7 +73,7 @@ func sentBy(sender *otherKey) *format.Tx {
 func TestKeysOfEveryKindSendAndSealAndNoByteCanChange(t *testing.T) {
 	for i, kind := range otherKinds {
 		tx := sentBy(newOtherKey(kind))
-		if want := 2900 + []int{600, 1100, 1200}[i]; !tx.Verify() || tx.SigningBytes() != want {
+		if want := 2900 + []int{600, 1100, 1200, 1100}[i]; !tx.Verify() || tx.SigningBytes() != want {
 			t.Fatalf("%s verifies: %t, and is priced as %d bytes", kind, tx.Verify(), tx.SigningBytes())
 		}
 		for at := range tx.Bytes {
@@ -123,10 +130,48 @@ func TestAPasskeySignsOnlyForAVerifiedUser(t *testing.T) {
 		"absent":         func(k *otherKey) { k.flags = 0b100 },
 		"a registration": func(k *otherKey) { k.ceremony = "webauthn.create" },
 	} {
-		key := newOtherKey(format.Passkey)
-		if change(key); key.claim([]byte("message")).Verify() {
-			t.Errorf("%s passes", name)
+		for _, key := range []*otherKey{newOtherKey(format.Passkey), newOtherKey(format.BoundPasskey)} {
+			if change(key); key.claim([]byte("message")).Verify() {
+				t.Errorf("%s passes for a %s", name, key.Kind)
+			}
 		}
+	}
+}
+
+func TestABoundPasskeySignsOnlyAtItsOrigin(t *testing.T) {
+	key := newOtherKey(format.BoundPasskey)
+	for page, want := range map[string]bool{
+		`,"origin":"https://bank.example","crossOrigin":false}`:                                   true,
+		`,"origin":"https:\/\/bank.example","androidPackageName":"a"}`:                            true,
+		`,"origin":"https://forum.bank.example","crossOrigin":false}`:                             false,
+		`,"origin":"https://bank.example:8443","crossOrigin":false}`:                              false,
+		`,"origin":"https://bank.example","crossOrigin":true,"topOrigin":"https://shop.example"}`: false,
+		`,"origin":"https://forum.bank.example","origin":"https://bank.example"}`:                 false,
+		`}`: false,
+	} {
+		if key.page = page; key.claim([]byte("message")).Verify() != want {
+			t.Errorf("%s passes: %t", page, !want)
+		}
+	}
+	if key.site, key.page = "example", `,"origin":"https://bank.example"}`; key.claim([]byte("message")).Verify() {
+		t.Error("an assertion for another site passes")
+	}
+	var read format.PublicKey
+	if err := read.UnmarshalText(must.Get(key.MarshalText())); err != nil || read != key.PublicKey {
+		t.Errorf("its text reads as %v: %v", read, err)
+	}
+	for _, origin := range []string{"bank.example", "https://bank.example/", "https://Bank.example", "https://otherbank.example"} {
+		if _, err := format.NewPasskey(key.Point[:], "bank.example", origin); err == nil {
+			t.Errorf("a passkey is bound to %s, where it could never sign", origin)
+		}
+	}
+}
+
+func TestAPasskeyOfTheFirstFormSignsOnlyAtItsOrigin(t *testing.T) {
+	bug := knownbug.Expect(t, "any subdomain can sign with a passkey of the first form, until its owner binds it")
+	key := newOtherKey(format.Passkey)
+	if key.page = `,"origin":"https://forum.bank.example","crossOrigin":false}`; key.claim([]byte("message")).Verify() {
+		bug.Errorf("an assertion from a subdomain passes")
 	}
 }
 

@@ -37,13 +37,52 @@ document.querySelector("button").onclick = () => run().catch(error => error + " 
 document.querySelector("button").append(" now");
 </script>`
 
+// neighbours has a passkey's credential sign for another origin of its site, as a page there could. It does so for a new passkey, for one
+// of the first form, and for that one once its owner has bound it. The owner then makes two payments at once.
+const neighbours = `<!doctype html><button>Pay</button><output></output><script type="module">
+import {Client, Key, Passkey, PublicKey, actingFor, leg, parseGenesis} from "./client.js";
+const genesis = parseGenesis(%q), client = new Client({genesis}), alice = new Key("%x");
+const pay = to => leg("ledger", "transfer", to, "USD", 5n);
+const outcome = t => client.submit(t).then(receipt => receipt.outcome.status, () => "refused");
+const as = (passkey, publicKey) => Passkey.parse(String(passkey).replace(/^\w+/, publicKey));
+async function run() {
+  const made = await Passkey.create({user: "bob"}), first = as(made, PublicKey.of("passkey", made.publicKey.point));
+  const elsewhere = made.boundTo("http://wallet.localhost"), forFirst = actingFor(made.address, first.address);
+  await client.submit({key: alice, legs: [elsewhere, first, first, first, first].map(key => pay(key.address))});
+  return [
+    made.publicKey.kind, first.boundTo().address.equals(made.address),
+    await outcome({key: elsewhere, legs: [pay(alice.address)]}),
+    await outcome({key: first, legs: [pay(alice.address)]}),
+    await outcome({key: first, legs: [leg("", "lock", made.address)]}),
+    await outcome({key: first, legs: [pay(alice.address)]}) === "applied",
+    ...await Promise.all([1, 2].map(() => outcome({key: alice, cosigners: [made], legs: [forFirst(pay(alice.address))]}))),
+    "done",
+  ].join(" ");
+}
+document.querySelector("button").onclick = () => run().catch(error => error + " done").then(text => document.querySelector("output").append(text));
+document.querySelector("button").append(" now");
+</script>`
+
 func TestAPasskeyPaysAndSealsInABrowser(t *testing.T) {
+	if got := runWallet(t, wallet); got != "applied applied true paid done" {
+		t.Error(got)
+	}
+}
+
+func TestAPasskeySignsOnlyAtItsOriginAndAnOldOneCanBeBound(t *testing.T) {
+	if got := runWallet(t, neighbours); got != "bound-passkey true refused applied applied false applied applied done" {
+		t.Error(got)
+	}
+}
+
+// runWallet presses the button of a page in a browser that has an authenticator, and returns the page's output.
+func runWallet(t *testing.T, page string) any {
 	browser := findBrowser(t)
 	n := NewNetworkOf(t, BuiltIn("ledger"), 1, 1)
 	mux := http.NewServeMux()
 	mux.Handle("/client.js", http.FileServer(http.Dir("../../internal/api/page/static")))
 	mux.HandleFunc("/{$}", func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(w, wallet, ReadFile(t, n.Nodes[0].Home.GenesisFile()), Alice.Seed())
+		fmt.Fprintf(w, page, ReadFile(t, n.Nodes[0].Home.GenesisFile()), Alice.Seed())
 	})
 	site := httptest.NewServer(mux)
 	t.Cleanup(site.Close)
@@ -64,7 +103,5 @@ func TestAPasskeyPaysAndSealsInABrowser(t *testing.T) {
 	}}))
 	p.click("button")
 	p.see("output", "done")
-	if got := p.evaluate(`document.querySelector("output").textContent`); got != "applied applied true paid done" {
-		t.Error(got)
-	}
+	return p.evaluate(`document.querySelector("output").textContent`)
 }

@@ -139,6 +139,7 @@ export class Client {
   async #checkTimes({ times, once, legs, keys }: Body, limits: Limits): Promise<void> {
     const [{ application }] = legs;
     if (keys) await this.#needFormat(4, "this network takes only keys of Ed25519 until its council passes format 4", limits);
+    if (keys?.some((key) => key.kind === "bound-passkey")) await this.#needFormat(5, "this network takes no passkeys that are bound to an origin until its council passes format 5", limits);
     if (once) return this.#needFormat(4, "this network takes no idempotency keys until its council passes format 4: use a reference", limits);
     if (!times || legs.length > 1 || !application) return;
     const part = await this.#part(application, limits);

@@ -223,7 +223,7 @@ export const sealed = (body: Body, account: Address): Uint8Array =>
 export function assemble(body: Body, signed: Uint8Array, seals: Seal[], path: Path, signature: Uint8Array): SignedTransaction {
   const policies = body.parties.flatMap(({ policy }) => Array<Policy>(policy.threshold).fill(policy));
   const signings = [{ name: body.sender, signature }, ...seals.map((seal, i) => ({ name: policies[i].keys[seal.key], signature: seal.signature }))];
-  const asserted = signings.filter(({ name }) => keyNamed(body, name)?.kind === "passkey");
+  const asserted = signings.filter(({ name }) => keyNamed(body, name)?.asserts);
   wellFormed(signings.every((s) => s.signature.length >= 64 && s.signature.length <= 64 + (asserted.includes(s) ? maxAssertionBytes : 0)), `a signature has 64 bytes, and a passkey's up to ${maxAssertionBytes} more`);
   const w = new Writer().raw(signed);
   if (seals.length > 0) w.u8(0x80);
@@ -266,7 +266,7 @@ export function decodeSignings(bytes: Uint8Array): { transaction: SignedTransact
     }
     const path = r.left !== 64 && r.takes(0x81) ? readPath(r, maxPath) : undefined;
     const own: Signing = { key: body.sender, path: path ?? [], signature: bytes.subarray(-64) };
-    const asserted = [own, ...signings].filter((s) => (s.publicKey = keyNamed(body, s.key))?.kind === "passkey");
+    const asserted = [own, ...signings].filter((s) => (s.publicKey = keyNamed(body, s.key))?.asserts);
     wellFormed(asserted.length === 0 || r.takes(0x82), "a passkey signs, and has no assertion");
     for (const s of asserted) s.signature = concat(s.signature, r.bytes());
     wellFormed(r.left === 64 && path?.length !== 0 && asserted.every((s) => s.signature.length <= 64 + maxAssertionBytes), "a transaction does not end in a signature");
