@@ -4,16 +4,20 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/format/schema"
+	"tidewater.example/megablock/genesis"
 )
 
 // Heeded returns the bundles that put an issuer's orders into force, such as the leg "ledger freeze USD @bob".
 //
 // Each application keeps its own copy of an asset's policy. So a bundle has the orders, and then a leg "heed" for every
 // application that has that method. There is one bundle unless that makes too many legs. Sending one again does no harm.
-// It also returns the applications that take part in bundles and cannot heed, which the orders do not bind.
+// It also returns the applications that take part in bundles and cannot heed, or do not answer within ten seconds.
+// The orders do not bind those, so send them again later. If one rejects the bundle, drop its leg.
 func (c *Client) Heeded(ctx context.Context, o ReadOptions, orders ...format.Leg) (bundles [][]format.Leg, unbound []string, _ error) {
 	if len(orders) == 0 || len(orders) > format.MaxObligations || slices.ContainsFunc(orders, func(l format.Leg) bool { return l.App != orders[0].App }) {
 		return nil, nil, fmt.Errorf("give 1 to %d orders, all for the application that issues the asset", format.MaxObligations)
@@ -22,21 +26,27 @@ func (c *Client) Heeded(ctx context.Context, o ReadOptions, orders ...format.Leg
 	if err != nil {
 		return nil, nil, err
 	}
+	if _, err := c.heeds(ctx, orders[0].App, o); err != nil { // So the others are not taken for dead while all is slow.
+		return nil, nil, fmt.Errorf("ask %s: %w", orders[0].App, err)
+	}
+	apps := slices.DeleteFunc(slices.Clone(terms.InForce.Applications), func(app genesis.Tenant) bool { return app.Name == orders[0].App || app.SinglesOnly })
+	patient, cancel := context.WithTimeout(ctx, heedPatience)
+	defer cancel()
+	heeds := make([]bool, len(apps))
+	var asking sync.WaitGroup
+	for i, app := range apps {
+		if !app.Suspended { // One that is suspended or does not answer would fail the whole bundle.
+			asking.Go(func() { heeds[i], _ = c.heeds(patient, app.Name, o) })
+		}
+	}
+	if asking.Wait(); ctx.Err() != nil {
+		return nil, nil, fmt.Errorf("ask the applications: %w", ctx.Err())
+	}
 	var others []format.Leg
-	for _, app := range terms.InForce.Applications {
-		if app.Name == orders[0].App || app.SinglesOnly {
-			continue
-		}
-		if app.Suspended { // It would fail the whole bundle.
-			unbound = append(unbound, app.Name)
-			continue
-		}
-		switch described, err := c.Schema(ctx, app.Name, o); {
-		case err != nil:
-			return nil, nil, fmt.Errorf("the schema of %s: %w", app.Name, err)
-		case described != nil && described.Heeds():
+	for i, app := range apps {
+		if heeds[i] {
 			others = append(others, Leg(app.Name, schema.Heed))
-		default:
+		} else {
 			unbound = append(unbound, app.Name)
 		}
 	}
@@ -45,4 +55,17 @@ func (c *Client) Heeded(ctx context.Context, o ReadOptions, orders ...format.Leg
 		bundles = append(bundles, slices.Concat(orders, others[:min(room, len(others))], last))
 	}
 	return bundles, unbound, nil
+}
+
+// heedPatience is how long an order waits for an application to answer, once its issuer's has.
+const heedPatience = 10 * time.Second
+
+// heeds reports whether an application has the method heed, and runs. A node can give the schema of one that hangs, but no record.
+func (c *Client) heeds(ctx context.Context, application string, o ReadOptions) (bool, error) {
+	described, err := c.Schema(ctx, application, o)
+	if err != nil || described == nil || !described.Heeds() {
+		return false, err
+	}
+	_, err = c.Query(ctx, Query{Application: application, Key: format.EncodeCall("issuer_policy", format.Text("any"))}, o)
+	return err == nil, err
 }

@@ -10,18 +10,20 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
 )
 
 func (c *cli) orderCommand() *cobra.Command {
 	var flags signingFlags
 	var part int
+	var without []string
 	cmd := c.asks(&cobra.Command{
 		Use:   "order --from ISSUER APPLICATION METHOD ASSET [@ACCOUNT] [, ...]",
 		Short: "As an asset's issuer: freeze an account, pause the asset, or keep a list of who may hold it",
 		Long: `It sends a bundle in which every application takes the orders, so they hold everywhere from one height on.
 The ledger's orders are freeze, unfreeze, allow and disallow, with an asset and an account, and
 pause, resume, restrict and unrestrict, with an asset. Only allowed accounts can move an asset that is restricted.
-Repeating an order does no harm, and brings it to applications that were added or upgraded since.`,
+Repeating an order does no harm, and brings it to applications that were added, upgraded or down.`,
 		Example: `  megablock order --from alice ledger freeze USD @bob
   megablock order --from alice ledger allow JPY @bob, ledger restrict JPY`,
 		Args:              cobra.MinimumNArgs(1),
@@ -45,11 +47,20 @@ Repeating an order does no harm, and brings it to applications that were added o
 			return nil, withStatus(exitUsage, fmt.Errorf("on this network these orders take %d bundles: send each, with --part 1 to --part %[1]d", len(bundles)))
 		}
 		if len(unbound) > 0 {
-			c.note("the orders do not bind these applications, which are suspended or have no method heed: %s", strings.Join(unbound, ", "))
+			c.note("the orders do not bind these applications, which are suspended, do not answer or have no method heed: %s", strings.Join(unbound, ", "))
 		}
-		return c.deliver(ctx, s, flags, bundles[part-1])
+		legs := bundles[part-1]
+		for _, name := range without {
+			heeds := func(l format.Leg) bool { return l.App == name }
+			if name == orders[0].App || !slices.Contains(unbound, name) && !slices.ContainsFunc(slices.Concat(bundles...), heeds) {
+				return nil, withStatus(exitUsage, fmt.Errorf("--without takes an application that takes part in bundles, other than the issuer's, and not %q", name))
+			}
+			legs = slices.DeleteFunc(slices.Clone(legs), heeds)
+		}
+		return c.deliver(ctx, s, flags, legs)
 	})
 	flags.register(c, cmd)
 	cmd.Flags().IntVar(&part, "part", 0, "which bundle to send, by its `number`, if the network has too many applications for one")
+	cmd.Flags().StringSliceVar(&without, "without", nil, "leave out an `application` that rejects the orders, which they then do not bind")
 	return cmd
 }

@@ -1,13 +1,18 @@
 package clients
 
 import (
+	"os"
+	"slices"
+	"syscall"
 	"testing"
 
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/client"
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/typescripttest"
+	"tidewater.example/megablock/internal/node/supervise"
 )
 
 func TestBothClientsGiveAnIssuersOrders(t *testing.T) {
@@ -31,5 +36,28 @@ func TestBothClientsGiveAnIssuersOrders(t *testing.T) {
 	}
 	if traded := outcomeOf(trade); traded.Status != format.Applied {
 		t.Errorf("once it is resumed, a trade is %v", traded)
+	}
+}
+
+func TestAnApplicationThatHangsDoesNotHoldUpAnOrder(t *testing.T) {
+	n := StartNetwork(t, 1)
+	n.AwaitCharter(HasEveryOperator)
+	pause := client.Leg("ledger", "pause", format.Text("USD"))
+	_, _, err := n.Client.Heeded(Patient(t), client.ReadOptions{}, pause) // The node now has every schema.
+	Check(t, err)
+	notary := must.Get(os.FindProcess(must.Get(supervise.ReadPID(n.Nodes[0].Home.ApplicationPIDFile("notary")))))
+	Check(t, notary.Signal(syscall.SIGSTOP))
+	defer func() { _ = notary.Signal(syscall.SIGCONT) }()
+
+	bundles, unbound, err := n.Client.Heeded(Patient(t), client.ReadOptions{}, pause)
+	if Check(t, err); !slices.Equal(unbound, []string{"notary"}) {
+		t.Fatalf("unbound are %v", unbound)
+	}
+	receipt, err := n.Client.Submit(Patient(t), SignedBy(Alice, bundles[0]...))
+	if Check(t, err); receipt.Outcome.Status != format.Applied {
+		t.Errorf("the order is %v", receipt.Outcome)
+	}
+	if got := typescripttest.Answer(t, n.Genesis, 0, typescripttest.Question{"order", Alice.Seed(), "resume", "USD"}); got != `[1,12,["notary"],"applied"]` {
+		t.Errorf("TypeScript: %s", got)
 	}
 }

@@ -47,6 +47,8 @@ const submitMs = 180_000;
 const mostSignings = 20;
 const searchedPages = 10;
 const mostKeys = 256;
+/** How long an order waits for an application to answer, once its issuer's has. */
+const heedPatienceMs = 10_000;
 const mostKeyBytes = 16 << 10;
 /** A node waits this long for a history's next entry. */
 const historyWaitMs = 2000;
@@ -471,7 +473,8 @@ export class Client {
 
   /**
    * The bundles that put an issuer's orders into force, such as the leg `ledger freeze USD @bob`. Each has the orders, and a leg `heed` for
-   * each application that has that method. There is one unless that makes too many legs. `unbound` are the applications that cannot heed.
+   * each application that has that method. There is one unless that makes too many legs. `unbound` are the applications that cannot heed,
+   * or do not answer within ten seconds. The orders do not bind those, so send them again later.
    */
   async heeded(orders: Leg[], limits: Limits = {}): Promise<{ bundles: Leg[][]; unbound: string[] }> {
     const issuer = orders.at(0)?.application ?? "";
@@ -479,15 +482,26 @@ export class Client {
       `give 1 to ${maxOrders} orders, all for the application that issues the asset`);
     await this.sync(limits);
     const [others, unbound, bundles]: [Leg[], string[], Leg[][]] = [[], [], []];
-    for (const { name, singlesOnly, suspended } of this.#verifier.charterAt(this.height + 1).applications) {
-      if (name === issuer || singlesOnly) continue;
-      const heed = suspended ? undefined : (await this.schema(name, limits)).schema.methods?.find((method) => method.name === "heed");
-      if (heed && !heed.untyped && !heed.arguments?.length) others.push(leg(name, "heed"));
+    await this.#heeds(issuer, limits); // So the others are not taken for dead while all is slow.
+    const applications = this.#verifier.charterAt(this.height + 1).applications.filter(({ name, singlesOnly }) => name !== issuer && !singlesOnly);
+    const patience = { signal: limits.signal, timeoutMs: heedPatienceMs };
+    const heeds = await Promise.all(applications.map(async ({ name, suspended }) => !suspended && await this.#heeds(name, patience).catch(() => false)));
+    limits.signal?.throwIfAborted();
+    for (const [i, { name }] of applications.entries()) {
+      if (heeds[i]) others.push(leg(name, "heed"));
       else unbound.push(name);
     }
     do bundles.push([...orders, ...others.splice(0, maxLegs - orders.length - 1), leg(issuer, "heed")]);
     while (others.length > 0);
     return { bundles, unbound };
+  }
+
+  /** Whether an application has the method `heed`, and runs. A node can give the schema of one that hangs, but no record. */
+  async #heeds(application: string, limits: Limits): Promise<boolean> {
+    const heed = (await this.schema(application, limits)).schema.methods?.find((method) => method.name === "heed");
+    if (!heed || heed.untyped || heed.arguments?.length) return false;
+    await this.#readSome(application, [leg(application, "issuer_policy", "any").call], limits);
+    return true;
   }
 
   /** An application's schema. It is verified if the charter holds its hash. */
