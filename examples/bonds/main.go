@@ -10,7 +10,7 @@ import (
 func main() { appkit.Main(app) }
 
 var app = appkit.App{
-	Name: "bonds", Version: "2", Rules: 2, KitRules: 2,
+	Name: "bonds", Version: "3", Rules: 3, KitRules: 2,
 	Run: appkit.Methods{
 		"issue":    appkit.Method(issue),
 		"transfer": appkit.Method(transfer),
@@ -85,8 +85,15 @@ func transfer(leg *appkit.Leg, a struct {
 		amount uint64 `decimals:"6" unit_of:"asset"`
 	}
 }) error {
-	var total uint64
+	var total, had uint64
+	if leg.Rules >= 3 {
+		had = holdings.Get(leg, holder{a.asset, leg.Sender}).amount
+	}
 	for _, lot := range a.lots {
+		// Unless the sender is known to have the amounts, an overflow would tell it what the payee holds.
+		if leg.Rules >= 3 && appkit.Add(total, lot.amount) > had {
+			return appkit.Reject("funds", "the sender has %d", had)
+		}
 		if err := post(leg, holder{a.asset, lot.to}, 0, lot.amount); err != nil {
 			return err
 		}

@@ -46,6 +46,9 @@ func TestTheLedgerAndEscrowHoldABond(t *testing.T) {
 		dave: escrow claim @carol 1 bonds-XS2 1; bonds deposit bonds-XS2 @dave => funds at 0
 		read bonds holding bonds-XS2 @dave => 20 0
 
+		# The code tells nothing of what the payee holds.
+		dave: bonds transfer bonds-XS2 1 @alice 18446744073709551615 => funds
+
 		# Neither party gives unless both do.
 		dave: bonds transfer bonds-XS2 1 @erin 5; as @erin ledger transfer @dave USD 7 => funds at 1
 		dave: bonds transfer bonds-XS2 1 @alice 5; as @alice ledger transfer @dave USD 7

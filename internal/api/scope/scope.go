@@ -71,7 +71,8 @@ func (s *Scope) HasSigners(tx *format.Tx) bool {
 }
 
 // HasRecord reports whether a key may be read, given its value, which is empty if it is absent.
-// It may if its table is shared, or if the key or the record names an account in the scope.
+// It may if its table is shared, or if the key or the record names an account in the scope. An account in a list
+// of the record does not count: the list's other elements are others' business, as in a page of a sorted table's index.
 //
 // Only a key that the application's schema describes counts. The bytes of any other could
 // happen to spell an address, and mean something else to the application.
@@ -90,7 +91,13 @@ func (s *Scope) HasRecord(application string, described *schema.Schema, key, val
 		return true
 	}
 	values, err := format.ParseValues(value)
-	return err == nil && table.Values.Match(values) && slices.ContainsFunc(values, s.isOwn)
+	fields, matches := table.Values.Flatten(values)
+	for i := 0; err == nil && matches && i < len(values); i++ {
+		if s.isOwn(values[i]) && slices.ContainsFunc(table.Values, func(f schema.Field) bool { return f.Name == fields[i].Name }) {
+			return true
+		}
+	}
+	return false
 }
 
 // MayAsk reports whether a named query is allowed. It is if it is shared, or if it names some
