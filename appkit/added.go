@@ -65,8 +65,6 @@ func (t *Table[K, R]) excuseAdded(s *state, key []byte, record *R) {
 		old, _ = t.decode(stored)
 	} else if first := t.record.under(0); bytes.Equal(first.append(nil, record), first.append(nil, &old)) {
 		s.excused = s.excused.Plus(trie.SizeOf(key, first.append(nil, record)))
-	} else {
-		return
 	}
 	s.excused.Bytes += max(t.record.addedBytes(record)-t.record.addedBytes(&old), 0)
 }

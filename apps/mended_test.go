@@ -10,7 +10,9 @@ import (
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/apps/internal/rule"
 	"tidewater.example/megablock/apps/ledger"
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -138,7 +140,7 @@ func TestATillThatOpenedEmptyPaysNoTipsUnlessItsConfigSaysSo(t *testing.T) {
 }
 
 func TestAFrozenPayerCannotReleaseItsMoney(t *testing.T) {
-	playWithRealMoney(t, `
+	playBeforeAndAfter(t, func() *appkittest.Network { return start(t) }, `
 		bob: escrow open 7 @dave @carol 600 0; ledger withdraw USD 500; escrow fund @bob 7 @dave @carol all %0.0
 		alice: ledger freeze USD @bob; escrow heed; ledger heed
 		bob: escrow release @bob 7 1 => applied | barred
@@ -185,4 +187,67 @@ func TestOneOrderFreezesEightProviders(t *testing.T) {
 	}
 	fmt.Fprintf(&script, "alice: %s exchange heed; ledger heed => meter at 8 | applied\nread exchange holding @p7 %s => 0 | 64000", &order, name(0))
 	playWithRealMoney(t, script.String())
+}
+
+func TestOnlyTheOperatorReportsToAFeedOfRealMoneyUntilItAppointsOthers(t *testing.T) {
+	playWithRealMoney(t, `
+		dave: oracle report 3 5 0 => applied | denied
+		alice: oracle report 3 5 0
+		alice: oracle restrict 3 7; oracle appoint 3 @dave
+		dave: oracle report 3 5 0`)
+}
+
+// Two networks differ in whether Bob has an object. Erin tries the serial numbers that hers suggests.
+func TestAStrangerLearnsNothingOfAnObjectWithoutItsSerialNumber(t *testing.T) {
+	for create, calls := range map[string][]string{
+		"invoices issue 4 @carol 500 60 0": {"invoices pay @bob 4 all", "invoices waive @bob 4 1", "invoices collect @bob 4", "invoices seize @bob 4"},
+		"auction list 4 60 0":              {"auction bid @bob 4 all", "auction collect @bob 4"},
+		"escrow open 4 @dave @carol 60 0":  {"escrow fund @bob 4 @dave @carol all", "escrow release @bob 4", "escrow claim @bob 4 USD"},
+	} {
+		with, without := startReal(t, nil), startReal(t, nil)
+		with.Play(t, "bob: "+create)
+		serial := serialOf(with)
+		with.Play(t, "erin: "+create)
+		guesses := []uint64{0, 1, 2, serialOf(with) - 1}
+		for _, call := range calls {
+			for _, guess := range guesses {
+				legs := []string{"ledger withdraw USD 1", fmt.Sprint(call, " ", guess)}
+				if got, want := with.Send("erin", legs...), without.Send("erin", legs...); got != want {
+					t.Fatalf("%s: %v, and without the object %v", legs[1], got, want)
+				}
+			}
+		}
+		with.Play(t, fmt.Sprint("erin: ledger withdraw USD 1; ", calls[0], " ", serial))
+	}
+}
+
+// serialOf returns the number that the last transaction has returned.
+func serialOf(network *appkittest.Network) uint64 {
+	values, _ := network.Outputs()[0].Lists()
+	return must.Get(format.ParseValues(values[0]))[0].Uint
+}
+
+// expectRejected marks a script whose last transaction should not apply, and does.
+func expectRejected(t *testing.T, what, script, sender, legs string) {
+	bug, network := knownbug.Expect(t, what), startReal(t, nil)
+	if network.Play(t, script); network.Send(sender, strings.Split(legs, ";")...).Status == format.Applied {
+		bug.Errorf("%s applies", legs)
+	}
+}
+
+func TestNoFriendBuysOutAProviderThatWasNeverOnTheList(t *testing.T) {
+	expectRejected(t, "restrict leaves unlisted providers in the pools", fundExchange+`
+		bob: exchange add 0 1000000 1000000 1000000
+		alice: ledger restrict EUR; ledger allow EUR @erin; exchange heed; ledger heed`, "erin", "exchange trade 0 USD 9000000000 999000")
+}
+
+func TestAnApplicationThatMissedAnOrderIsBoundByIt(t *testing.T) {
+	expectRejected(t, "an application that has missed an order is not bound by it", fundExchange+`
+		alice: ledger freeze USD @bob; ledger heed`, "bob", "exchange payout USD 5; exchange deposit @erin USD all")
+}
+
+func TestTheOperatorCannotEmptyTheLendingMarkets(t *testing.T) {
+	expectRejected(t, "the operator can borrow all of lending's cash by raising a price", supplyDollars+`
+		alice: ledger issue @alice EUR 2000000; ledger withdraw EUR 2000000; lending deposit @alice EUR all; lending supply EUR 2000000`,
+		"alice", "lending price EUR 2000000000000; lending borrow USD 1000000000000; lending price EUR 1000000")
 }

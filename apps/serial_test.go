@@ -14,11 +14,11 @@ import (
 func TestNoLateCallReachesALaterObject(t *testing.T) {
 	const pay = "bob: ledger withdraw USD 5; "
 	for create, calls := range map[string][]string{
-		"invoices issue 7 @bob 500 60 0": {pay + "invoices pay @dave 7 all%s => changed at 1", "dave: invoices waive @dave 7 1%s => changed"},
-		"auction list 7 60 0":            {pay + "auction bid @dave 7 all%s => changed at 1"},
+		"invoices issue 7 @bob 500 60 0": {pay + "invoices pay @dave 7 all%s => not_found at 1", "dave: invoices waive @dave 7 1%s => changed"},
+		"auction list 7 60 0":            {pay + "auction bid @dave 7 all%s => not_found at 1"},
 		"escrow open 7 @bob @carol 60 0": {
-			pay + "escrow fund @dave 7 @bob @carol all%s => changed at 1", pay + "escrow pledge @dave 7 @bob @carol USD all%s => changed at 1",
-			"carol: escrow release @dave 7%s => changed", "carol: escrow refund @dave 7%s => changed",
+			pay + "escrow fund @dave 7 @bob @carol all%s => not_found at 1", pay + "escrow pledge @dave 7 @bob @carol USD all%s => not_found at 1",
+			"carol: escrow release @dave 7%s => not_found", "carol: escrow refund @dave 7%s => not_found",
 		},
 	} {
 		network := start(t)

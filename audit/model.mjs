@@ -148,7 +148,7 @@ export const FIELDS = { escrow: 6, auction: 6, invoices: 5 }; // of a record, be
 function object(...id) {
   const r = find(OBJECT[leg.app], ...id);
   must(!lapsed(r), "not_found");
-  must((r[FIELDS[leg.app]] ?? 0n) === (leg.serial ?? 0n), "changed");
+  must((r[FIELDS[leg.app]] ?? 0n) === (leg.serial ?? 0n), leg.rules >= 5 && leg.sender !== id[0] ? "not_found" : "changed");
   return r;
 }
 const payIn = (r, p) => { const n = usd(p); r[0] = 0n; moves("USD", r[1]); return n; };

@@ -1,6 +1,6 @@
 // Package oracle keeps price feeds. A feed's price is the median of its last five reports, which outvotes
 // a mistake but not an attacker. So the operator can restrict a feed to the reporters that it appoints.
-// Anyone may report to the other feeds.
+// Only the operator may report to the other feeds, or with demonstration money anyone.
 package oracle
 
 import (

@@ -23,6 +23,9 @@ var (
 )
 
 func mayReport(leg *appkit.Leg, id uint64) error {
+	if leg.Rules >= rule.Mended && !till.IsDemonstration(leg) && restricted.Get(leg, id).set == 0 {
+		return till.OnlyOperator(leg)
+	}
 	if leg.Rules >= restrictable && restricted.Get(leg, id).set != 0 && reporters.Get(leg, appointment{id, leg.Sender}).set == 0 {
 		return appkit.Reject(rule.Denied, "only its reporters may report to feed %d", id)
 	}

@@ -15,7 +15,7 @@ import (
 func start(t *testing.T) *appkittest.Network {
 	network, err := appkittest.New(appkittest.Config{
 		Apps:     []appkit.App{ledger.App, escrow.App, app},
-		Sections: []genesis.Application{{Name: "ledger", Issues: []string{"USD"}}},
+		Sections: []genesis.Application{{Name: "ledger", Issues: []string{"USD"}}, {Name: "escrow", Holdings: map[string]uint64{"USD": 1}}},
 		Accounts: []string{"alice"},
 	})
 	if err != nil {
@@ -55,7 +55,7 @@ func TestTheLedgerAndEscrowHoldABond(t *testing.T) {
 		read bonds holding bonds-XS2 @dave => 15 0
 		query ledger balance @dave USD => 7
 	`)
-	if got := fmt.Sprint(network.Holdings("ledger"), network.Holdings("escrow")); got != "map[bonds-XS2:10] map[]" {
+	if got := fmt.Sprint(network.Holdings("ledger"), network.Holdings("escrow")); got != "map[bonds-XS2:10] map[USD:1]" {
 		t.Errorf("the node counts %s", got)
 	}
 }

@@ -14,10 +14,14 @@
 package owned
 
 import (
+	"encoding/binary"
+
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/apps/internal/expiry"
 	"tidewater.example/megablock/apps/internal/registry"
 	"tidewater.example/megablock/apps/internal/rule"
+	"tidewater.example/megablock/apps/internal/till"
+	"tidewater.example/megablock/format"
 )
 
 // An ID is the arguments "@creator reference". Except under rules 2 and 3, its creator may use it again once the object is gone.
@@ -88,6 +92,9 @@ func (t Table[R]) Create(leg *appkit.Leg, reference, lapses uint64, object R) (C
 	}
 	if leg.Rules >= serialRules && lapses != Never {
 		serial := t.enlist(leg, id, stored)
+		if leg.Rules >= rule.Mended && !till.IsDemonstration(leg) {
+			serial = scramble(leg, serial)
+		}
 		t.records.Set(leg, id, record[R]{lapses, object, serial})
 		return Created{serial}, nil
 	}
@@ -99,6 +106,13 @@ func (t Table[R]) Create(leg *appkit.Leg, reference, lapses uint64, object R) (C
 		t.lapsing.Add(leg, id, func(oldest ID) bool { return t.examine(leg, oldest) })
 	}
 	return Created{}, nil
+}
+
+// scramble turns a count into a serial number that takes the whole creating call and its height to guess. Whoever names
+// the number learns of the object from the reply, so it must not follow from another's. It fits into a number of JavaScript.
+func scramble(leg *appkit.Leg, count uint64) uint64 {
+	sum := format.Sum(format.Values{format.Uint(count), format.Uint(uint64(leg.Height)), leg.Sender.Value(), format.Bytes(leg.Call())}.Append(nil))
+	return binary.BigEndian.Uint64(sum[:])>>12 | 1<<52
 }
 
 // Tidy is the method that deletes lapsed objects and creates none.
@@ -175,10 +189,12 @@ func Returning[R, A, V any](t Table[R], change func(*appkit.Leg, *Object[R], A) 
 	}
 	return appkit.Returning(func(leg *appkit.Leg, a identified) (values V, err error) {
 		r, err := t.find(leg, leg.Now, a.id)
-		if err != nil {
+		switch isStranger := leg.Rules >= rule.Mended && leg.Sender != a.id.creator; {
+		case isStranger && (err != nil || r.serial != a.serial): // It learns neither the number, nor that the object exists.
+			return values, appkit.Reject(rule.NotFound, "@%s has no %s %d with the serial number %d", a.id.creator, t.noun, a.id.reference, a.serial)
+		case err != nil:
 			return values, err
-		}
-		if r.serial != a.serial {
+		case r.serial != a.serial:
 			return values, appkit.Reject(rule.Changed, "the call is not for this %s, whose serial number is %d", t.noun, r.serial)
 		}
 		o := Object[R]{ID: a.id, Value: r.object, lapses: r.lapses}

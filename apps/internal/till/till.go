@@ -79,6 +79,9 @@ func With(policyRules uint64, methods appkit.Methods) appkit.Methods {
 	return methods
 }
 
+// IsDemonstration reports whether the application runs on demonstration money, which alone opens a till with any.
+func IsDemonstration(leg *appkit.Leg) bool { return leg.OpeningHoldings(Asset) > 0 }
+
 // OnlyOperator rejects a leg unless the application's operator has sent it.
 func OnlyOperator(leg *appkit.Leg) error { return rule.Only(leg, "operator", cell.Get(leg).operator) }
 
@@ -104,7 +107,7 @@ func Tip(leg *appkit.Leg, tip uint64) error {
 		return nil
 	}
 	most, configured := maxTip.Lookup(leg, Asset)
-	if !configured && (leg.Rules < rule.Mended || leg.OpeningHoldings(Asset) > 0) {
+	if !configured && (leg.Rules < rule.Mended || IsDemonstration(leg)) {
 		most = MaxTip
 	}
 	if tip > most {

@@ -249,6 +249,7 @@ func (o owned[R]) update(steps func(*leg, *R) (stays bool)) func(*leg) {
 		id := ownedID{l.address(0), l.uint(1)}
 		*r = o.find(id)
 		require(!r.hasLapsed(l.now), "not_found")
+		require(uint64(r.Serial) == l.serial || o.app.rules < 5 || l.sender == id.Creator, "not_found")
 		require(uint64(r.Serial) == l.serial, "changed")
 		if !steps(l, &r.Object) {
 			o.end(l, id)
