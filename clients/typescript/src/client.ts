@@ -1,5 +1,5 @@
 import { shelf } from "#platform";
-import { Lapsed, OtherPayment, proven, Refused, Unanswered, Unpaid, Unsettled, wellFormed } from "./errors.js";
+import { Lapsed, OtherPayment, proven, reasonOf, Refused, Unanswered, Unpaid, Unsettled, wellFormed } from "./errors.js";
 import { concat, empty, equal, hash, hex, unhex, utf8 } from "./format/bytes.js";
 import type { Charter, Genesis } from "./format/genesis.js";
 import { chargeOf, openingsOf, priceOf, rowsNeeded } from "./format/price.js";
@@ -234,13 +234,16 @@ export class Client {
     return Boolean(marks?.rowCharge) || charter.format >= 3 || isFree || rowsNeeded(body).length === 0;
   }
 
-  /** Sends signed bytes until they have a receipt. It is safe to repeat, and throws `Lapsed` or `Unsettled`. */
+  /** Sends signed bytes until they have a receipt. It is safe to repeat. They may have been sent before, so every failure of a transaction is `Unsettled`, unless it has `Lapsed`. */
   async send(bytes: Uint8Array, { timeoutMs = submitMs, signal }: Limits = {}): Promise<Receipt> {
-    const [transaction, left] = [decodeTransaction(bytes), limitsFrom({ timeoutMs })];
+    const [transaction, left] = [decodeTransaction(bytes), limitsFrom({ timeoutMs, signal })];
     const { parties, sender, reference } = transaction.body;
-    await this.#checkTimes(transaction.body, { timeoutMs, signal });
-    return this.#inTurn(parties.at(0)?.account ?? sender, reference, { timeoutMs, signal }, () => this.#sender.send(transaction, left().timeoutMs ?? 0, signal))
-      .catch((error: unknown) => Promise.reject(error instanceof Lapsed || error instanceof Unsettled ? error : new Unsettled(transaction.id, bytes, error))); // They may have been sent before.
+    try {
+      await this.#checkTimes(transaction.body, left());
+      return await this.#inTurn(parties.at(0)?.account ?? sender, reference, left(), () => this.#sender.send(transaction, left().timeoutMs ?? 0, signal));
+    } catch (error) {
+      throw (error instanceof Lapsed || error instanceof Unsettled) && error.id === transaction.id ? error : new Unsettled(transaction.id, bytes, error);
+    }
   }
 
   /**
@@ -334,7 +337,7 @@ export class Client {
   async #inTurn(account: Address, reference: bigint | undefined, { timeoutMs = submitMs, signal }: Limits, settle: () => Promise<Receipt>): Promise<Receipt> {
     if (!reference) return settle();
     const waiting = new AbortController();
-    const [cancel, stop] = [after(timeoutMs, () => waiting.abort(notSentWithin(timeoutMs))), () => waiting.abort(signal?.reason)];
+    const [cancel, stop] = [after(timeoutMs, () => waiting.abort(notSentWithin(timeoutMs))), () => waiting.abort(reasonOf(signal))];
     signal?.addEventListener("abort", stop);
     if (signal?.aborted) stop();
     return this.#references.take(account.hex, reference, waiting.signal, async (turn) => {

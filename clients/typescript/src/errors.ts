@@ -84,6 +84,13 @@ export class UpgradeNeeded extends Error {
   }
 }
 
+/** Why a signal has ended a call. If that is an error of this client, it is another call's verdict, and only its text is kept. */
+export function reasonOf(signal?: AbortSignal): unknown {
+  const reason: unknown = signal?.reason;
+  const isVerdict = [Malformed, Forged, Refused, Unanswered, OtherPayment, Unsettled, Lapsed, UpgradeNeeded].some((verdict) => reason instanceof verdict);
+  return isVerdict ? new DOMException(`the call was aborted (${String(reason)})`, "AbortError") : reason;
+}
+
 export function wellFormed(condition: unknown, otherwise: string): asserts condition {
   if (!condition) throw new Malformed(otherwise);
 }

@@ -7,13 +7,13 @@ import * as http2 from "node:http2";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setImmediate as idle } from "node:timers/promises";
-import { actingFor, Address, Client, Key, leg, parseGenesis, Policy, Proposal, Unanswered } from "../src/index.js";
+import { actingFor, Address, Client, Key, Lapsed, leg, Malformed, parseGenesis, Policy, Proposal, Unanswered, Unsettled } from "../src/index.js";
 import { Chain } from "../src/net/chain.js";
 import { readPage } from "../src/net/histories.js";
 import { Node } from "../src/net/node.js";
 import { Router } from "../src/net/router.js";
 import { type Holding, ReferenceTurns } from "../src/queues.js";
-import { draft } from "../src/signing.js";
+import { draft, signTogether } from "../src/signing.js";
 import { Verifier } from "../src/verify/verifier.js";
 
 const genesis = parseGenesis(readFileSync(new URL("../../../../genesis/testdata/founded.json", import.meta.url), "utf8"));
@@ -63,6 +63,34 @@ test("a reference waits for its turn no longer than its timeout or its signal", 
   await assert.rejects(stopped, /never mind/);
   assert.equal(signings, 16);
   client.close();
+});
+
+test("stored bytes are unsettled, whichever step of sending them fails", async () => {
+  const client = new Client({ genesis, endpoints: [{ url: "http://node.invalid" }], interceptors: [() => () => Promise.reject(new Error("no node answers"))] });
+  const once = { key: "stored", deadline: new Date(Date.now() + 60_000) };
+  for (const terms of [{}, { reference: 1n }, { once }, { notAfter: once.deadline }]) {
+    const [{ id, bytes }] = await signTogether(customer, [await draft({ key: customer, legs: [pay], ...terms }, genesis.hash, 9n)]);
+    for (const signal of [undefined, AbortSignal.abort(new Lapsed("another")), AbortSignal.abort(new Unsettled("another", bytes, ""))]) {
+      await assert.rejects(client.send(bytes, { timeoutMs: 5, signal }), (error) => error instanceof Unsettled && error.id === id);
+    }
+  }
+  client.close();
+});
+
+test("a call that another's failure has aborted does not take on its verdict", async () => {
+  const client = new Client({ genesis, endpoints: [{ url: "http://node.invalid" }] });
+  for (const reference of [undefined, 1n]) {
+    const signal = AbortSignal.abort(new Unsettled("another", new Uint8Array(), ""));
+    await assert.rejects(client.submit({ key: customer, legs: [pay], reference }, { signal }), { name: "AbortError", message: /another/ });
+  }
+  client.close();
+});
+
+test("a text with half a character is refused, and not taken for another", async () => {
+  const [deadline, half] = [new Date(Date.now() + 60_000), "order-😀".slice(0, -1)];
+  const sign = async (terms: object, text = "USD") => draft({ key: customer, legs: [leg("ledger", "transfer", text)], ...terms }, genesis.hash, 9n);
+  await sign({ once: { key: "order-😀", deadline }, memo: "\ufffd" }, "😀");
+  await Promise.all([sign({ once: { key: half, deadline } }), sign({ memo: "\ude00" }), sign({}, half)].map((signing) => assert.rejects(signing, Malformed)));
 });
 
 test("a policy refuses a member that is no key", () => {

@@ -301,3 +301,16 @@ for (const waits of [false, true]) {
     if (waits) await (await s.call()).succeed();
   });
 }
+
+scene("a call that a GOAWAY refuses may cancel the others", async (t) => {
+  const s = await stage(t);
+  const [accepted, cancels] = [await s.call(), Array.from({ length: 64 }, () => new AbortController())];
+  const ended = [];
+  for (const { signal } of cancels) {
+    const { response } = await s.call(signal);
+    ended.push(assert.rejects(response.finally(() => cancels.forEach((cancel) => cancel.abort("the request is over")))));
+  }
+  accepted.session.goaway(http2.constants.NGHTTP2_NO_ERROR, accepted.stream.id);
+  await Promise.all(ended);
+  await accepted.succeed();
+});

@@ -10,8 +10,13 @@ export const empty = new Uint8Array();
 
 const encoder = new TextEncoder();
 const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
-export const utf8 = (text: string): Uint8Array => encoder.encode(text);
 export const textOf = (bytes: Uint8Array): string => decoder.decode(bytes);
+
+/** The encoder would turn every lone surrogate into U+FFFD, and so make two texts one. */
+export function utf8(text: string): Uint8Array {
+  wellFormed(!/\p{Surrogate}/u.test(text), "a text has half of a character, as when it was cut within an emoji");
+  return encoder.encode(text);
+}
 
 export function unhex(digits: string, size?: number): Uint8Array {
   wellFormed(/^([0-9a-f]{2})*$/i.test(digits), "expected pairs of hexadecimal digits");

@@ -1,5 +1,5 @@
 // Where a request goes, and when it goes somewhere else too.
-import { Forked, Refused, Unanswered, UpgradeNeeded, wellFormed } from "../errors.js";
+import { Forked, reasonOf, Refused, Unanswered, UpgradeNeeded, wellFormed } from "../errors.js";
 import { powerOf, type Validator } from "../format/genesis.js";
 import { ErrorCode } from "../gen/megablock/api/v1/error_pb.js";
 import type { Verifier } from "../verify/verifier.js";
@@ -141,7 +141,7 @@ export class Router {
         settle();
       };
       const fail = (reason: unknown) => end(() => reject(reason));
-      const aborted = () => fail(signal?.reason);
+      const aborted = () => fail(reasonOf(signal));
       const next = (ms: number, then: () => void) => {
         cancelNext();
         cancelNext = after(ms, then);
@@ -185,7 +185,7 @@ export class Router {
       };
 
       const cancelDeadline = after(timeoutMs, () => fail(new Unanswered(`no verified answer within ${timeoutMs} ms${last ? `: ${String(last)}` : ""}`, { cause: last })));
-      if (this.#closed ?? signal?.aborted) return fail(this.#closed ?? signal?.reason);
+      if (this.#closed ?? signal?.aborted) return fail(this.#closed ?? reasonOf(signal));
       signal?.addEventListener("abort", aborted);
       this.#cancels.add(fail);
       this.#hedges = Math.min(mostHedgesSaved, this.#hedges + hedgeEarned);

@@ -1,7 +1,7 @@
 // Follows many accounts on one stream. Each entry has a proof, and what a stream leaves out has none. So one node streams the entries, and others
 // only a digest of each height's. A height is yielded once those whose entries the client has, or whose digest is that of all the entries
 // which it has, hold over a third of the power: one of them is honest.
-import { Forked, proven, Refused, Unanswered, UpgradeNeeded, wellFormed } from "../errors.js";
+import { Forked, proven, reasonOf, Refused, Unanswered, UpgradeNeeded, wellFormed } from "../errors.js";
 import { concat, empty, equal, hash, unhex } from "../format/bytes.js";
 import { decodeReceipt } from "../format/results.js";
 import { decodeTransaction } from "../format/transaction.js";
@@ -87,7 +87,7 @@ export class Watch {
     const [{ router, intervalMs }, began, failures] = [this.chain, performance.now(), new Map<Node, unknown>()];
     for (let heardAt: number | undefined; ; ) {
       const now = performance.now();
-      signal?.throwIfAborted();
+      if (signal?.aborted) throw reasonOf(signal);
       if (router.closed) throw new Error("the client is closed");
       this.#collect(failures, now);
       if (this.#feeds.some((feed) => feed.word)) heardAt ??= now;

@@ -10,7 +10,19 @@ import * as web from "./web.js";
 export function dial({ url, tls, http1 }: web.Dial): web.Connection {
   if (http1) return { http: createNodeHttpClient({ httpVersion: "1.1", nodeOptions: tls }), duplex: false, close() {} };
   const sessions = new Sessions(url, tls);
-  return { http: createNodeHttpClient({ httpVersion: "2", sessionProvider: () => sessions }), duplex: true, close: () => sessions.close() };
+  const http = createNodeHttpClient({ httpVersion: "2", sessionProvider: () => sessions });
+  return { http: (request) => http({ ...request, signal: request.signal && deferred(request.signal) }), duplex: true, close: () => sessions.close() };
+}
+
+/**
+ * A signal that follows another in the next turn of the event loop. One call's end may cancel another, while nghttp2
+ * is still in its loop over the streams that a GOAWAY has refused. To free one of them there crashes the process.
+ */
+function deferred(signal: AbortSignal): AbortSignal {
+  if (signal.aborted) return signal;
+  const later = new AbortController();
+  signal.addEventListener("abort", () => setImmediate(() => later.abort(signal.reason)), { once: true });
+  return later.signal;
 }
 
 const jwk = (publicKey: Uint8Array) => ({ kty: "OKP", crv: "Ed25519", x: Buffer.from(publicKey).toString("base64url") });
