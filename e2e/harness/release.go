@@ -9,7 +9,7 @@ import (
 )
 
 // These return the path of an earlier release's program. The first call builds it from this
-// repository's history, unless an earlier run has.
+// repository's history, unless an earlier run has. Its megablock-evm, if it has one, lies beside it.
 var (
 	// FormerRelease is the last that knew no charters.
 	FormerRelease = sync.OnceValues(func() (string, error) { return buildRelease("be37683f148c9201b81a96a40f556997e422186d") })
@@ -29,6 +29,7 @@ func buildRelease(commit string) (string, error) {
 		return program, nil
 	}
 	const script = `mkdir -p "$1" "${2%/*}" && git archive -o "$1/source.tar" "$0" && cd "$1" && tar xf source.tar &&
+		{ [ ! -d evm ] || { CGO_ENABLED=0 go -C evm build -o .. ./cmd/megablock-evm && mv megablock-evm "$2-evm"; }; } &&
 		go build -o megablock ./cmd/megablock && mv megablock "$2"`
 	cmd := exec.Command("sh", "-c", script, commit, source, program)
 	cmd.Dir, cmd.Env = root, environment

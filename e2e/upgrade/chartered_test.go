@@ -23,7 +23,7 @@ func chainGoesOn(t *testing.T, release func() (string, error), unknownFormat uin
 	adapter := KVStore(t, "socket")
 	former, err := release()
 	Check(t, err)
-	n := foundWith(t, former, `{"name": "kv", "singles_only": true, "config": {"committed_reads": true, "deterministic_prepare": true}}`)
+	n := foundWith(t, former, 2, `{"name": "kv", "singles_only": true, "config": {"committed_reads": true, "deterministic_prepare": true}}`)
 	archive, b := n.Nodes[2], &Books{Network: n}
 	run := func(program string, halt format.Height) {
 		adapter[0] = program

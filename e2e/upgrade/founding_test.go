@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 
 	. "tidewater.example/megablock/e2e/harness"
@@ -17,11 +18,13 @@ import (
 )
 
 // runWith runs a command of some release, which must succeed.
-func runWith(t *testing.T, program string, args ...string) {
+func runWith(t *testing.T, program string, args ...string) string {
 	t.Helper()
-	if output, err := exec.CommandContext(Patient(t), program, args...).CombinedOutput(); err != nil {
+	output, err := exec.CommandContext(Patient(t), program, args...).CombinedOutput()
+	if err != nil {
 		t.Fatalf("%q: %v\n%s", args, err, output)
 	}
+	return string(output)
 }
 
 // edit changes a configuration as its operator would, so that today's release adds nothing to it.
@@ -33,8 +36,8 @@ func edit(v *Node, pattern, replacement string) {
 	Check(v.T, os.WriteFile(v.Home.ConfigFile(), []byte(found.ReplaceAllLiteralString(text, replacement)), 0o600))
 }
 
-// foundWith has a release's own commands make two validators and an archive, of the twelve applications and a further one.
-func foundWith(t *testing.T, program, application string) *Network {
+// foundWith has a release's own commands make some validators and an archive, of the twelve applications and any further ones.
+func foundWith(t *testing.T, program string, validators int, applications ...string) *Network {
 	TakeSlot(t)
 	n, dir := &Network{T: t}, t.TempDir()
 	t.Cleanup(func() { InspectLogs(t, dir) })
@@ -44,20 +47,24 @@ func foundWith(t *testing.T, program, application string) *Network {
 		n.Nodes = append(n.Nodes, v)
 		return v
 	}
-	section, out := filepath.Join(dir, "application.json"), config.Home(filepath.Join(dir, "genesis"))
-	Check(t, os.WriteFile(section, []byte(application), 0o600))
+	out := config.Home(filepath.Join(dir, "genesis"))
 	founding := []string{
 		"genesis", "--out", string(out), "--network", "old", "--block-interval", genesis.MinBlockInterval.String(),
-		"--demo", "--fund", format.AddressOf(Alice).String(), "--application", section,
+		"--demo", "--fund", format.AddressOf(Alice).String(),
 	}
-	specs := must.Get(testnet.LocalNodes(1, 1, 0))
-	for i, spec := range specs[:2] {
+	for i, application := range applications {
+		section := filepath.Join(dir, fmt.Sprint("application", i, ".json"))
+		Check(t, os.WriteFile(section, []byte(application), 0o600))
+		founding = append(founding, "--application", section)
+	}
+	specs := must.Get(testnet.LocalNodes(append(slices.Repeat([]int64{1}, validators), 0)...))
+	for i, spec := range specs[:validators] {
 		name := fmt.Sprint("validator", i)
 		founding = append(founding, add(spec, name, "--name", name).Home.Path("validator.json"))
 	}
 	runWith(t, program, founding...)
-	archive := add(specs[2], "archive", "--follow", out.GenesisFile(), "--archive")
-	for _, v := range n.Nodes[:2] {
+	archive := add(specs[validators], "archive", "--follow", out.GenesisFile(), "--archive")
+	for _, v := range n.Nodes[:validators] {
 		for _, file := range []string{"genesis.json", "accounts.bin"} {
 			Check(t, os.WriteFile(v.Home.Path(file), []byte(ReadFile(t, out.Path(file))), 0o600))
 		}

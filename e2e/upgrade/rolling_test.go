@@ -20,10 +20,7 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 )
 
-var (
-	rollingRate = flag.Float64("rolling-rate", 100, "payments a second while a network rolls to a later release")
-	rollFrom    = flag.String("roll-from", "", "the `program` of the last release, for a network to roll from in place of this one")
-)
+var rollingRate = flag.Float64("rolling-rate", 100, "payments a second while a network rolls to a later release")
 
 // buildNextRelease returns this program with a later format and a later peer protocol.
 func buildNextRelease(t *testing.T) string {
@@ -35,7 +32,7 @@ func buildNextRelease(t *testing.T) string {
 // senderRate is what one goroutine signs and sends in a second, with time to spare.
 const senderRate = 10_000
 
-// keepLoading sends so many payments a second, until stop is called.
+// keepLoading sends so many payments a second, and enters them in the books, until stop is called.
 func keepLoading(c *council, p *tape, perSecond rate.Limit) (stop func()) {
 	var load sync.WaitGroup
 	sending, cancel := context.WithCancel(c.T.Context())
@@ -48,7 +45,12 @@ func keepLoading(c *council, p *tape, perSecond rate.Limit) (stop func()) {
 				load.Add(1)
 				c.Client.Start(c.T.Context(), client.Submission{
 					Sign: func() (*format.Tx, error) { return c.Client.Sign(Tip()) },
-					Done: func(receipt *client.Receipt, err error) { p.note(sent, receipt, err); load.Done() },
+					Done: func(receipt *client.Receipt, err error) {
+						defer load.Done()
+						if p.note(sent, receipt, err); err == nil {
+							c.Record(receipt, Tip())
+						}
+					},
 				})
 			}
 		})
@@ -68,6 +70,38 @@ func (p *tape) longestGap() time.Duration {
 	return p.gap
 }
 
+// endPhase fails if a payment has failed since the last phase, or receipts have paused for over a second. It returns how many came.
+func (p *tape) endPhase(n *Network, name string) (answered int) {
+	from := n.Client.Height()
+	Await(n.T, "more receipts", func() bool { return p.count() > 0 && n.Client.Height() > from+4 })
+	if gap := p.longestGap(); gap > time.Second {
+		n.T.Errorf("%s: no receipt came for %v", name, gap)
+	}
+	answered = p.count()
+	p.report(n.T, name)
+	return answered
+}
+
+// replace restarts a node with another program, as the handbook's rolling upgrade does.
+func replace(v *Node, program string) {
+	StopCleanly(v)
+	v.Program = program
+	Start(v)
+	AwaitReady(v)
+	Await(v.T, v.Name+" to be ready and to vote", func() bool { ready, _ := v.Readiness(""); return ready })
+}
+
+// awaitDeclared waits until so many of four equal validators have declared a format, where 3 stands for a quorum.
+// Each release judges every vote, and must come to the same result, or one would dissent.
+func awaitDeclared(n *Network, newest uint64, power int) {
+	v, want := n.Nodes[0], fmt.Sprintf("only %d of the 3 voting power", power)
+	vote := SignedBy(v.Key(v.Home.OperatorKeyFile()), client.Vote(1, client.NodeLeg("set", format.Text("format"), format.Uint(newest)))...)
+	Await(n.T, want, func() bool {
+		trace, err := n.Client.DryRun(Patient(n.T), vote, client.ReadOptions{})
+		return err == nil && (power < 3 && strings.Contains(trace.Outcome.Reason, want) || power >= 3 && trace.Outcome.Status == format.Applied)
+	})
+}
+
 func warns(v *Node, text string) bool {
 	return slices.ContainsFunc(v.Status().GetWarnings(), func(warning string) bool { return strings.Contains(warning, text) })
 }
@@ -80,40 +114,13 @@ func warns(v *Node, text string) bool {
 func TestANetworkRollsToALaterReleaseUnderLoad(t *testing.T) {
 	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 1, 1, 1)
 	next, later := buildNextRelease(t), client.NodeLeg("set", format.Text("format"), format.Uint(genesis.NewestFormat+1))
-	for _, v := range n.Nodes {
-		v.Program = *rollFrom
-	}
 	c := conveneAt(n, BriskInterval)
 	var p tape
 	stop, began, answered := keepLoading(c, &p, rate.Limit(*rollingRate)), time.Now(), 0
 	defer stop()
-	phase := func(name string) {
-		from := c.Client.Height()
-		Await(t, "more receipts", func() bool { return p.count() > 0 && c.Client.Height() > from+4 })
-		if gap := p.longestGap(); gap > time.Second {
-			t.Errorf("%s: no receipt came for %v", name, gap)
-		}
-		answered += p.count()
-		p.report(t, name)
-	}
-	replace := func(v *Node, program string) {
-		StopCleanly(v)
-		v.Program = program
-		Start(v)
-		AwaitReady(v)
-		Await(t, v.Name+" to be ready and to vote", func() bool { ready, _ := v.Readiness(""); return ready })
-	}
-	// Each release judges every vote, and must come to the same result, or one would dissent.
-	awaitDeclared := func(power int) {
-		want := fmt.Sprintf("only %d of the 3 voting power", power)
-		Await(t, want, func() bool {
-			v := n.Nodes[0]
-			trace, err := c.Client.DryRun(Patient(t), SignedBy(v.Key(v.Home.OperatorKeyFile()), client.Vote(1, later)...), client.ReadOptions{})
-			return err == nil && (power < 3 && strings.Contains(trace.Outcome.Reason, want) || power >= 3 && trace.Outcome.Status == format.Applied)
-		})
-	}
+	phase := func(name string) { answered += p.endPhase(c.Network, name) }
 	refuse := func(power int) {
-		awaitDeclared(power)
+		awaitDeclared(n, genesis.NewestFormat+1, power)
 		v := n.Nodes[0]
 		if receipt, err := c.Client.Submit(Patient(t), SignedBy(v.Key(v.Home.OperatorKeyFile()), client.Vote(1, later)...)); err != nil || receipt.Outcome.Code != format.CodeUnsupported {
 			t.Fatalf("a vote for a format that %d validators have: %+v, %v", power, receipt, err)
@@ -126,15 +133,15 @@ func TestANetworkRollsToALaterReleaseUnderLoad(t *testing.T) {
 	refuse(2)
 	Await(t, "the status to name the earlier release", func() bool { return warns(n.Nodes[0], "earlier release: validator2, validator3") })
 	replace(n.Nodes[2], next)
-	awaitDeclared(3)
+	awaitDeclared(n, genesis.NewestFormat+1, 3)
 	phase("roll")
 
-	replace(n.Nodes[1], *rollFrom)
+	replace(n.Nodes[1], Megablock())
 	refuse(2)
 	phase("roll back")
 
 	replace(n.Nodes[1], next)
-	awaitDeclared(3)
+	awaitDeclared(n, genesis.NewestFormat+1, 3)
 	straggler := n.Nodes[3]
 	for _, v := range n.Nodes {
 		if status := v.Status(); len(status.GetDisagreements()) > 0 {
