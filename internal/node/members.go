@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"reflect"
+	"slices"
+	"strings"
 	"sync"
 
 	"tidewater.example/megablock/internal/api"
@@ -37,16 +40,76 @@ func (n *node) markMembers() error {
 // says so. A config.toml that has lost its last lines lists none, and cannot be told from an edited one.
 func markMembers(home config.Home, c config.API) error {
 	listed, mark := len(c.Members) > 0, home.MembersMark()
-	switch _, err := os.Stat(mark); {
+	text, err := os.ReadFile(mark)
+	switch {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
 	case err == nil && !listed:
 		return fmt.Errorf("this node has served only members, and config.toml now lists none. "+
 			"Restore them, or remove %s to serve anyone", mark)
-	case err != nil && listed:
-		return wholefile.Write(mark, []byte(membersMark), 0o644)
+	case !listed:
+		return nil
+	}
+	if next := markOf(text, c); next != string(text) {
+		return wholefile.Write(mark, []byte(next), 0o644)
 	}
 	return nil
+}
+
+// replacedLine begins the line of the mark that names an application whose shared tables the operator has chosen.
+const replacedLine = "api.shared has listed "
+
+// markOf returns the mark that follows an earlier one. It forgets no application, since a file that has lost a list looks like one that never had it.
+func markOf(earlier []byte, c config.API) string {
+	replaced := slices.Concat(replacedIn(earlier), scope.Shared(c.Shared).Replaced())
+	slices.Sort(replaced)
+	var mark strings.Builder
+	mark.WriteString(membersMark)
+	for _, name := range slices.Compact(replaced) {
+		mark.WriteString(replacedLine + name + "\n")
+	}
+	return mark.String()
+}
+
+func replacedIn(mark []byte) (applications []string) {
+	for line := range strings.Lines(string(mark)) {
+		if name, ok := strings.CutPrefix(line, replacedLine); ok {
+			applications = append(applications, strings.TrimSpace(name))
+		}
+	}
+	return applications
+}
+
+// recallNames returns what the names in [api.shared] are held against.
+func (n *node) recallNames() (names scope.Names) {
+	mark, _ := os.ReadFile(n.home.MembersMark()) // markMembers has just read it.
+	names.Replaced = replacedIn(mark)
+	for _, app := range n.book.Network().Applications {
+		names.Applications = append(names.Applications, app.Name)
+	}
+	return names
+}
+
+// scopeWarnings names what config.toml seems to have lost or misspelt, and so gives to nobody.
+func (n *node) scopeWarnings() (warnings []string) {
+	c, names := n.inForce.Load().config.API, n.recallNames()
+	if len(c.Members) == 0 {
+		return nil
+	}
+	for _, name := range scope.Shared(c.Shared).Unknown(names) {
+		warnings = append(warnings, fmt.Sprintf("[api.shared] in config.toml has %.40q, which is no application of the network, so members get no default tables: correct or remove it", name))
+	}
+	for _, name := range scope.Shared(c.Shared).Lost(names) {
+		warnings = append(warnings, fmt.Sprintf("[api.shared] in config.toml no longer lists %s, so members get none of its tables: list them, or for the defaults remove its line from MEMBERS", name))
+	}
+	for _, member := range slices.Sorted(maps.Keys(c.Members)) {
+		for _, name := range c.Members[member].Applications {
+			if !slices.Contains(names.Applications, name) {
+				warnings = append(warnings, fmt.Sprintf("api.members.%s in config.toml has %s, but the network has no such application: correct it, unless the council is to add it", member, name))
+			}
+		}
+	}
+	return warnings
 }
 
 // terms are all that decides whom the API serves.
@@ -56,19 +119,15 @@ type terms struct {
 	unlisted bool
 	// network is what a follower has heard of the validators. It is [openness.Open] on a validator.
 	network openness.Verdict
-	// predatesScopes means that the genesis is of a release without scopes, whose members all read everything.
-	predatesScopes bool
+	names   scope.Names
 }
-
-// firstFormatWithScopes is that of the first genesis whose members read nothing that they are not given.
-const firstFormatWithScopes = 4
 
 func (t terms) audience() api.Audience {
 	a := api.Audience{Members: map[string]api.Member{}, Strangers: api.Undecided}
-	shared := scope.Shared(t.config.Shared).OverBuiltIn()
+	shared := scope.Shared(t.config.Shared).OverBuiltIn(t.names)
 	for name, m := range t.config.Members {
 		member := api.Member{Tokens: m.Tokens, Certificates: m.Certificates}
-		if m.HasScope() || !m.Auditor && !t.predatesScopes {
+		if !m.Auditor {
 			member.Scope = scope.New(m.Accounts, m.Applications, shared)
 		}
 		a.Members[name] = member
@@ -108,7 +167,7 @@ func (d *doorman) amend(change func(*terms)) bool {
 // guard sets the API's audience before it runs, and adds the services that keep it current.
 func (n *node) guard(server *api.Server) {
 	d := &doorman{terms: terms{config: n.config.API, unlisted: n.inForce.Load().unlisted, network: openness.Open}, server: server}
-	d.terms.predatesScopes = n.genesis.Founding().Format < firstFormatWithScopes
+	d.terms.names = n.recallNames()
 	if n.isValidator() {
 		openness.Answer(n.network, server.ServesAnyone)
 		n.relay.SpeakFor(server)

@@ -96,7 +96,7 @@ func (n *node) apply(c config.Config, d *doorman) error {
 		f.config.API.Listen = listen
 	})
 	d.server.SetOrigins(c.API.Origins)
-	if d.amend(func(t *terms) { t.config, t.unlisted = c.API, false }) {
+	if d.amend(func(t *terms) { t.config, t.unlisted, t.names = c.API, false, n.recallNames() }) {
 		n.log.Info("whom the API serves has changed", "members", len(c.API.Members), "anyone", d.server.ServesAnyone())
 	}
 	if old := n.certificate.Swap(certificate); old != nil && !reflect.DeepEqual(old.Certificate, certificate.Certificate) {
