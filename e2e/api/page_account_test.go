@@ -56,11 +56,16 @@ func TestThePageShowsAllOfAnAccountsMoneyAfterAnInstallAndARestart(t *testing.T)
 func serveFront(t *testing.T, v *Node, see func(r *http.Request, body string)) string {
 	proxy := proxyTo(v, nil)
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		see(r, string(body))
-		r.Body = io.NopCloser(bytes.NewReader(body))
+		see(r, bodyOf(r))
 		proxy.ServeHTTP(w, r)
 	}))
 	t.Cleanup(front.Close)
 	return front.URL
+}
+
+// bodyOf returns a request's body, and leaves it to be read again.
+func bodyOf(r *http.Request) string {
+	body, _ := io.ReadAll(r.Body)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	return string(body)
 }

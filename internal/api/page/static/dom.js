@@ -19,7 +19,10 @@ function make(create, name, rest) {
   return element;
 }
 
-const children = list => list.flat(Infinity).filter(child => child != null && child !== false);
+// Anyone can write a memo or a call, so the characters that reorder the text around them are shown as escapes.
+const inOrder = text => text.replace(/\p{Bidi_Control}/gu, c => `\\u${c.charCodeAt(0).toString(16).padStart(4, '0')}`);
+
+const children = list => list.flat(Infinity).filter(child => child != null && child !== false).map(child => (typeof child === 'string' ? inOrder(child) : child));
 
 // fill replaces an element's children, unless that would change nothing: a
 // selection and a tooltip survive, and a screen reader hears no repeats.

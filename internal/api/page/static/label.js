@@ -1,7 +1,7 @@
 // Names proven values by a schema, as docs/reference/schemas.md says.
 
 const amountDecimals = 6;
-const endOfYear9999 = 253402300799n;
+export const endOfYear9999 = 253402300799n;
 
 function fits({type, size}, value) {
   if (typeof value === 'bigint') return ['number', 'portion', 'list'].includes(type) || (type === 'integer' && value < 2n ** 63n);

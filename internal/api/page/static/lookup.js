@@ -4,9 +4,9 @@
 import {accountLink, byId, card, fill, heightLink, html, number, plural, readable, short} from './dom.js';
 import {compose} from './compose.js';
 import {holdingKeys, withoutUnknownAssets} from './holdings.js';
-import {accepts} from './label.js';
+import {accepts, endOfYear9999} from './label.js';
 import * as node from './node.js';
-import {call, get, persist} from './persist.js';
+import {call, drawAgain, get, persist} from './persist.js';
 import {transactions} from './figures.js';
 import {quorum, signers} from './signers.js';
 import {historyOf, verifyHeight, verifyReads, verifyTransaction} from './verify.js';
@@ -118,6 +118,7 @@ async function transaction(id) {
   if (t.id !== id.trim().toLowerCase()) throw new Error('The node has answered with another transaction.');
   const heading = html('div.heading', html('h1', t.legs?.length > 1 ? 'Bundle' : 'Transaction'), outcome(t));
   if (withoutReceipt[t.state]) {
+    if (t.state === 'pending' || t.state === 'unknown' && t.height < t.expiry) drawAgain();
     return card(heading, facts({ID: html('code', t.id)}), html('p', withoutReceipt[t.state](t)),
       t.state === 'unknown' && html('p', 'If that is an address, see the account ', accountLink(t.id), '.'));
   }
@@ -128,7 +129,7 @@ async function transaction(id) {
       'Sender': t.sender && accountLink(t.sender),
       'Reference': t.reference,
       'Idempotency key': t.key && html('code', html('bdi', keyText(t.key))),
-      'Deadline': t.deadline && new Date(t.deadline).toISOString(),
+      'Deadline': t.deadline && new Date(Math.min(t.deadline, Number(endOfYear9999) * 1000)).toISOString(),
       'Took effect': t.tookEffect && new Date(t.tookEffect).toISOString(),
       'Memo': t.memo && html('code', html('bdi', t.memo)),
       'Settled': ['at height ', heightLink(t.height), t.ordered < t.height && [', having waited since ', heightLink(t.ordered)]],
@@ -210,7 +211,11 @@ async function account(typed, parameters) {
     show(answer);
     return {...read, answer, shown, show};
   }));
-  const found = name => reads.filter(({application, answer}) => application === name && (answer instanceof Error || answer.value));
+  if (reads.length > 0 && reads.every(({answer}) => answer instanceof Error)) throw reads[0].answer;
+  const found = name => {
+    const own = reads.filter(({application}) => application === name);
+    return [...own.filter(({answer}) => answer.value), ...own.filter(({answer}) => answer instanceof Error).slice(0, 1)];
+  };
   const absent = asked.filter(name => found(name).length === 0);
   return [card(html('h1', 'Account'), html('p', html('code', `@${address}`)),
     html('dl', asked.map(name => found(name).length > 0 && [html('dt', name),
@@ -219,7 +224,7 @@ async function account(typed, parameters) {
       'Search for one by its name, as in “ledger holding @… bonds-XS2”.'),
     html('p.quiet.note', 'These are the fields under the key “account @…”, and the holdings of each asset that the genesis or the account’s history names. ',
       absent.length > 0 && `There is none in ${absent.join(', ')}. `,
-      'For another key or a query, search for an application’s name followed by it.'), verifyReads(reads.filter(read => !(read.answer instanceof Error)))),
+      'For another key or a query, search for an application’s name followed by it.'), verifyReads(reads)),
   history(address, parameters.get('before') ?? undefined)];
 }
 
@@ -241,22 +246,24 @@ async function state(text) {
   }
   const read = await query(application, 'key', question);
   let answer = read;
-  if (!answer.value) answer = await query(application, 'call', question).catch(error => (error.cause === 'invalid_argument' ? answer : error));
-  if (!answer.value) await checkQuestion(application, question);
+  if (!answer.value) answer = await query(application, 'call', question).catch(error => error);
+  if (!answer.value && await mayBeAKey(application, question) && answer.cause === 'invalid_argument') answer = read;
   const shown = html('div', value(answer));
   return card(html('h1', application), facts({Asked: readable(question), Answer: shown, Height: answer.height && heightLink(answer.height)}),
     answer === read && !network.singlesOnly?.includes(application) && verifyReads([{application, key: question, answer, show: proven => fill(shown, value(proven))}]));
 }
 
-// checkQuestion fails if the application's schema has no table or query by the question's first word, or none that takes the rest.
-async function checkQuestion(application, question) {
+// mayBeAKey is false for a question that only a named query takes.
+// It fails if the application's schema has no table or query by the question's first word, or none that takes the rest.
+async function mayBeAKey(application, question) {
   const {schema} = await call('GetSchema', {application}).catch(() => ({}));
-  if (!schema) return;
+  if (!schema) return true;
   const {tables = [], queries = []} = JSON.parse(schema);
   const [asked, names] = [question.split(/\s/)[0], [...tables, ...queries].map(entry => entry.name)];
   if (!names.includes(asked)) throw new Error(`${application} has no table or query “${asked}”. It has: ${names.join(', ')}.`);
   const [entries, {values}] = [[...tables, ...queries].filter(({name}) => name === asked), (await import('./client.js')).parseCall(question)];
-  if (entries.some(entry => accepts(entry, values))) return;
+  const takers = entries.filter(entry => accepts(entry, values));
+  if (takers.length > 0) return takers.some(entry => tables.includes(entry));
   const usage = [asked, ...(entries[0].arguments ?? []).map(({name, type}) => `${name}:${type}`)].join(' ');
   throw new Error(`That is written “${usage}”.${usage.includes(':address') ? ' An address begins with @.' : ''}`);
 }

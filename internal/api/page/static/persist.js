@@ -17,6 +17,9 @@ export async function persist(draw) {
   }
 }
 
+// drawAgain says that the present view shows something that is yet to change.
+export const drawAgain = () => onMishap();
+
 // noteFailure hears of a failure in the present view, which may be the client's, and throws it on.
 export function noteFailure(error) {
   if (error.name === 'Unanswered') onMishap();

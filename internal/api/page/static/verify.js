@@ -124,8 +124,9 @@ function issuerOf({founding, client}, asset) {
 // verifyReads has each value drawn again from the proven bytes and the charter's schema.
 export const verifyReads = reads => verdict(async connected => {
   const {sdk, client} = connected;
+  const unread = new Set(reads.filter(({answer}) => answer instanceof Error).map(({application}) => application));
   const showValue = value => printable(sdk.showValue(value));
-  await Promise.all(reads.map(async ({application, key, answer, show}) => {
+  await Promise.all(reads.filter(({answer}) => !(answer instanceof Error)).map(async ({application, key, answer, show}) => {
     const asked = sdk.parseCall(key);
     const row = {...sdk.row(application, asked.name, ...asked.values), decode: bytes => bytes};
     const {value: bytes = new Uint8Array()} = await client.read(row, {height: Number(answer.height), ...limits});
@@ -143,6 +144,7 @@ export const verifyReads = reads => verdict(async connected => {
     fields?.forEach((field, i) => isPlain(field) && isPlain(answer.fields?.[i]) && expectSame({[what]: [answer.fields[i].text, field.text]}));
     show({value: answer.value, valueText, fields});
   }));
+  if (unread.size > 0) throw new Error(`${[...unread].join(', ')} could not be read.`);
   return 'each value, and each absence';
 });
 
