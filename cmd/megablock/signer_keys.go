@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"crypto"
 	"crypto/rand"
 	"errors"
@@ -10,10 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/cmd/megablock/internal/signers"
@@ -25,11 +24,7 @@ import (
 	"tidewater.example/megablock/internal/node/testnet"
 )
 
-const (
-	signerSuffix = ".signer"
-	// passphraseVariable names a file, since other programs of the user can read a command's environment.
-	passphraseVariable = "MEGABLOCK_PASSPHRASE_FILE"
-)
+const signerSuffix = ".signer"
 
 func signerFile(home config.Home, name string) string {
 	return strings.TrimSuffix(home.AccountKeyFile(name), ".key") + signerSuffix
@@ -43,30 +38,6 @@ func loadSigner(home config.Home, name string) (crypto.Signer, error) {
 		return loadAccountKey(home, name)
 	}
 	return file.Signer(func() ([]byte, error) { return readPassphrase("The passphrase of @" + name + ": ") }), err
-}
-
-// readPassphrase asks once for each prompt, and wants the same answer to all.
-func readPassphrase(prompts ...string) (passphrase []byte, err error) {
-	if path := os.Getenv(passphraseVariable); path != "" {
-		text, err := usertext.ReadFile(path)
-		return bytes.TrimRight(text, "\r\n"), err
-	}
-	terminal, err := os.OpenFile("/dev/tty", os.O_RDWR, 0)
-	if err != nil {
-		return nil, fmt.Errorf("there is no terminal to ask for a passphrase: name a file that holds it in %s", passphraseVariable)
-	}
-	defer terminal.Close()
-	for i, prompt := range prompts {
-		fmt.Fprint(terminal, prompt)
-		answer, err := term.ReadPassword(int(terminal.Fd()))
-		if fmt.Fprintln(terminal); err != nil {
-			return nil, err
-		} else if i > 0 && !bytes.Equal(answer, passphrase) {
-			return nil, errors.New("the passphrases differ")
-		}
-		passphrase = answer
-	}
-	return passphrase, nil
 }
 
 func encrypted(file signers.File) (signers.File, error) {
@@ -131,31 +102,57 @@ func (c *cli) encryptKeyCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			name := strings.TrimPrefix(args[0], "@")
-			file, err := signers.Load(signerFile(c.home, name))
-			isPlain := errors.Is(err, fs.ErrNotExist)
-			if isPlain {
-				key, err := loadAccountKey(c.home, name)
-				if err != nil {
-					return err
-				}
-				file = signers.Of(key)
-			} else if err != nil {
-				return err
-			} else if file.Secret == nil {
-				return fmt.Errorf("@%s is encrypted already, or another program keeps it", name)
-			}
-			if file, err = encrypted(file); err == nil {
-				err = wholefile.Write(signerFile(c.home, name), file.Encode(), 0o600)
-			}
-			if err == nil && isPlain { // only now that the other is on the disk
-				err = os.Remove(c.home.AccountKeyFile(name))
-			}
+			address, err := encryptKey(c.home, name)
 			if err != nil {
 				return err
 			}
-			return c.show(accountAt(name, file.Address))
+			return c.show(accountAt(name, address))
 		},
 	}
+}
+
+// encryptKey leaves no plain file of a key behind. After a crash, the plain one may lie beside the encrypted one, and a repeat ends the job.
+func encryptKey(home config.Home, name string) (format.Address, error) {
+	target, plain := signerFile(home, name), home.AccountKeyFile(name)
+	file, err := signers.Load(target)
+	hasSigner := !errors.Is(err, fs.ErrNotExist)
+	if hasSigner && err != nil {
+		return file.Address, err
+	}
+	source := target
+	switch key, err := loadAccountKey(home, name); {
+	case err == nil && (!hasSigner || file.Sealed != nil && file.Address == format.AddressOf(key)):
+		file, source = signers.Of(key), plain
+	case !hasSigner:
+		return file.Address, err
+	case file.Secret == nil:
+		return file.Address, fmt.Errorf("@%s is encrypted already, or another program keeps it", name)
+	}
+	if err := checkOnlyName(source); err != nil {
+		return file.Address, err
+	}
+	if file, err = encrypted(file); err == nil {
+		err = wholefile.Write(target, file.Encode(), 0o600)
+	}
+	if err == nil && source == plain { // only now that the other is on the disk
+		err = errors.Join(os.Remove(plain), durable.SyncDir(vfs.Default, filepath.Dir(plain)))
+	}
+	return file.Address, err
+}
+
+// checkOnlyName fails if a file's content would outlive that name.
+func checkOnlyName(path string) error {
+	info, err := os.Lstat(path)
+	if err != nil {
+		return err
+	}
+	if target, err := os.Readlink(path); err == nil {
+		return fmt.Errorf("%s is a link to %s, which would keep the key unencrypted: move that file here first", path, target)
+	}
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok && stat.Nlink > 1 {
+		return fmt.Errorf("%s has another name, which would keep the key unencrypted: remove that hard link first", path)
+	}
+	return nil
 }
 
 func (c *cli) externalKeyCommand() *cobra.Command {
@@ -168,7 +165,7 @@ It is tried once now, on bytes that are no transaction.`,
 		Example: "  megablock keys external vault vault.der -- pkcs11-tool --module /usr/lib/softhsm/libsofthsm2.so --pin env:PIN --id 01 --sign --mechanism ECDSA",
 		Args:    cobra.MinimumNArgs(3),
 		RunE: func(_ *cobra.Command, args []string) error {
-			public, err := os.ReadFile(args[1])
+			public, err := usertext.ReadFile(args[1]) // which leaves DER as it is, since that begins with no byte order mark
 			if err != nil {
 				return err
 			}

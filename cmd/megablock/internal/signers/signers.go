@@ -20,6 +20,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,7 @@ import (
 	k1 "github.com/decred/dcrd/dcrec/secp256k1/v4/ecdsa"
 	"golang.org/x/crypto/argon2"
 	"golang.org/x/crypto/chacha20poly1305"
+	"golang.org/x/text/unicode/norm"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/usertext"
@@ -145,11 +147,13 @@ func (f File) Signer(passphrase func() ([]byte, error)) crypto.Signer {
 		if err != nil {
 			return nil, err
 		}
-		secret, err := cipherOf(phrase, f.Salt).Open(nil, f.Salt, f.Sealed, f.Address[:])
-		if err != nil || len(secret) != secretBytes {
-			return nil, errors.New("the passphrase is wrong, or the key's file is damaged")
+		// Keyboards differ in whether an accent is part of its letter, and a file is sealed with the bytes that were typed.
+		for _, spelling := range slices.CompactFunc([][]byte{phrase, norm.NFC.Bytes(phrase), norm.NFD.Bytes(phrase)}, bytes.Equal) {
+			if secret, err := cipherOf(spelling, f.Salt).Open(nil, f.Salt, f.Sealed, f.Address[:]); err == nil && len(secret) == secretBytes {
+				return secret, nil
+			}
 		}
-		return secret, nil
+		return nil, errors.New("the passphrase is wrong, or the key's file is damaged")
 	})}
 }
 
