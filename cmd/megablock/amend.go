@@ -112,10 +112,8 @@ func (v amendView) writeText(w io.Writer) {
 }
 
 func (c *cli) amend(ctx context.Context, s *session, f amendFlags, args []string) (view, error) {
-	for _, flag := range []string{"prepare", "sign-only", "reference", "sponsor", "not-before", "valid-for", "growth"} {
-		if f.signing.changed(flag) && f.signing.from == "" {
-			return nil, fmt.Errorf("--%s needs --from: a vote by an operator's key file is sent at once, and as it is", flag)
-		}
+	if flag := f.signing.needsFrom(); flag != "" {
+		return nil, fmt.Errorf("--%s needs --from: a vote by an operator's key file is sent at once, and as it is", flag)
 	}
 	motion, err := s.readMotion(motionWords(args))
 	if err == nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
@@ -29,12 +30,13 @@ type signingFlags struct {
 	validFor  time.Duration
 
 	feeds   []format.Feed // of the legs, which have no flag
+	flags   *pflag.FlagSet
 	changed func(flag string) bool
 }
 
 func (f *signingFlags) register(c *cli, cmd *cobra.Command) {
-	flags := cmd.Flags()
-	f.changed = flags.Changed
+	flags := pflag.NewFlagSet("signing", pflag.ContinueOnError)
+	f.flags, f.changed = flags, flags.Changed
 	flags.StringVar(&f.from, "from", "", "the `name` or address of the account that acts")
 	flags.StringVar(&f.sponsor, "sponsor", "", "the `name` of a key that sends it and pays the network, and does nothing else")
 	flags.StringVar(&f.memo, "memo", "", "public text to sign and store with it, which 'megablock block' and the web page show")
@@ -50,10 +52,21 @@ func (f *signingFlags) register(c *cli, cmd *cobra.Command) {
 	// discusses.
 	flags.BoolVar(&f.dryRun, "dry-run", false, "show what each leg would do and what it would cost, and send nothing")
 	flags.BoolVar(&f.signOnly, "sign-only", false, "print the signed transaction as a Submit request for curl, and send nothing")
+	cmd.Flags().AddFlagSet(flags)
 	_ = cmd.RegisterFlagCompletionFunc("from", c.completeKeys)
 	_ = cmd.RegisterFlagCompletionFunc("sponsor", c.completeKeys)
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "sign-only", "prepare")
 	cmd.MarkFlagsMutuallyExclusive("sponsor", "prepare")
+}
+
+// needsFrom returns a flag that was given, and would have no effect since --from was not. It returns "" if there is none.
+func (f *signingFlags) needsFrom() (name string) {
+	f.flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed && f.from == "" && !slices.Contains([]string{"from", "memo", "dry-run"}, flag.Name) {
+			name = flag.Name
+		}
+	})
+	return name
 }
 
 func (f *signingFlags) check() error {

@@ -187,9 +187,10 @@ func TestAnOperatorWhoAsksToSendNothingCastsNoVote(t *testing.T) {
 	const vote = "amend --timeout 10m --motion 1 grant @alice 1 1 16 "
 	before := d.chain.Height()
 	d.want(0, "each run", vote+"--dry-run")
-	for _, flags := range []string{"--sign-only", "--reference 1 --prepare " + filepath.Join(t.TempDir(), "f"), "--not-before 2100-01-01T00:00:00Z"} {
+	for _, flags := range []string{"--sign-only", "--reference 1 --prepare " + filepath.Join(t.TempDir(), "f"), "--not-before 2100-01-01T00:00:00Z", "--deadline 2100-01-01T00:00:00Z"} {
 		d.want(1, "needs --from", vote+flags)
 	}
+	d.want(64, "needs --from", vote+"--idempotency-key grant-1")
 	if d.chain.Height() != before {
 		t.Error("a vote was sent")
 	}
