@@ -78,6 +78,11 @@ func (tx *Tx) Concerns(subject Subject, r Receipt) bool {
 	return false
 }
 
+// MayBeTurnedAway reports whether ordering may have rejected a transaction unrun. Its parties then need not have signed it.
+func (r Receipt) MayBeTurnedAway() bool {
+	return r.Part == NodePart && r.Outcome.Status == Rejected && !r.Marks().UsedReference && mayPrecedeUse(r.Outcome.Code)
+}
+
 // mayPrecedeUse reports whether ordering gives a code to transactions that have not used their reference or key.
 func mayPrecedeUse(code string) bool {
 	switch code {

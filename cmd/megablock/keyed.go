@@ -216,7 +216,7 @@ func (s *session) viewKey(ctx context.Context, r *client.Receipt, tx *format.Tx)
 	if tx == nil || !tx.IsKeyed() {
 		return v
 	}
-	v.IdempotencyKey, v.Deadline = tx.Sections().Once.Key, time.UnixMilli(tx.Sections().NotAfter).UTC()
+	v.IdempotencyKey, v.Deadline = tx.Sections().Once.Key, format.TimeOf(tx.Sections().NotAfter)
 	if r.Outcome.Status == format.Applied {
 		at, _ := s.TimeOf(ctx, r, client.ReadOptions{}) // The receipt stands without it.
 		v.TookEffect = at.UTC()

@@ -185,3 +185,13 @@ func TestAMistakeInAKeyOrADeadlineSendsNothing(t *testing.T) {
 		t.Errorf("under format 2 it gives %d: %s", status, output)
 	}
 }
+
+func TestAHistoryShowsADeadlineThatNoDateCanHold(t *testing.T) {
+	d := keyedDesk(t)
+	sections := format.Sections{NotBefore: 9e15, NotAfter: 9e15, Once: format.Once{Key: "far"}}
+	tx := must.Get(format.Draft{Genesis: d.chain.Genesis.Hash(), Expiry: d.chain.Height() + 5, Legs: []format.Leg{apitest.Write("a", "b")}, Sections: sections}.Sign(apitest.Key))
+	d.chain.Offer(tx)
+	d.chain.Commit(apitest.Plan{})
+	d.want(0, `"deadline":"9999-12-31T23:59:59.999Z"`, "history --timeout 10m --json @alice")
+	d.want(3, `"deadline":"9999-12-31T23:59:59.999Z"`, "receipt --timeout 10m --json "+tx.ID.String())
+}

@@ -74,7 +74,7 @@ func (s *session) unsettled(tx *format.Tx, err error) error {
 	payment, _ := tx.Payment()
 	switch holder, reference := tx.Reference(); {
 	case tx.IsKeyed() && (sent.MaySettle() || errors.Is(err, client.ErrLapsed)):
-		deadline := time.UnixMilli(tx.Sections().NotAfter).UTC().Format(time.RFC3339Nano)
+		deadline := format.TimeOf(tx.Sections().NotAfter).Format(time.RFC3339Nano)
 		return withStatus(exitUnknown, fmt.Errorf("%w\nThe payment may yet settle, with the deadline %s: %s", err, deadline, keyAdvice(payment)))
 	case tx.IsKeyed():
 	case reference == 0 && sent.MaySettle():

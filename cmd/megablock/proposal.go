@@ -39,7 +39,7 @@ func (s *session) prepare(ctx context.Context, f signingFlags, t client.Transact
 	if f.validFor <= 0 || t.NotAfter <= time.Now().UnixMilli() {
 		return nil, errors.New(flag + ": it would have lapsed already")
 	}
-	if time.UnixMilli(t.NotAfter).UTC().Year() > 9999 { // which RFC 3339 cannot write
+	if t.NotAfter > format.LastTime {
 		return nil, errors.New(flag + ": it would lapse after the year 9999")
 	}
 	if err := s.CheckTimes(ctx, t); err != nil {
@@ -224,10 +224,10 @@ func (s *session) viewProposal(p *client.Proposal) proposalView {
 	t := p.Transaction()
 	v := proposalView{
 		Digest: p.Digest(), Network: s.genesis.Network, Legs: s.actingTexts(t.Legs, t.Sections, nil), Meanings: s.meanings(t), Memo: string(t.Memo),
-		Reference: t.Reference, IdempotencyKey: t.Once.Key, NotAfter: time.UnixMilli(t.NotAfter).UTC(), Growth: t.Growth,
+		Reference: t.Reference, IdempotencyKey: t.Once.Key, NotAfter: format.TimeOf(t.NotAfter), Growth: t.Growth,
 	}
 	if t.NotBefore != 0 {
-		v.NotBefore = time.UnixMilli(t.NotBefore).UTC()
+		v.NotBefore = format.TimeOf(t.NotBefore)
 	}
 	for _, f := range t.Feeds {
 		v.Feeds = append(v.Feeds, fmt.Sprintf("value %d of leg %d goes into leg %d at byte %d", f.Value, f.From, f.Leg, f.Offset))

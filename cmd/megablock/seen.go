@@ -86,13 +86,22 @@ func (c *cli) keepFloor(s *session) {
 
 // Megablocks is that of the client, but saves each height before whoever follows the chain can show it.
 func (s *session) Megablocks(ctx context.Context, transactions bool, o client.ReadOptions) iter.Seq2[*client.Megablock, error] {
-	return func(yield func(*client.Megablock, error) bool) {
+	return noting(s, s.Client.Megablocks(ctx, transactions, o))
+}
+
+// Watch does the same for the client's watch.
+func (s *session) Watch(ctx context.Context, accounts []format.Address, from format.Height, o client.ReadOptions) iter.Seq2[*client.Activity, error] {
+	return noting(s, s.Client.Watch(ctx, accounts, from, o))
+}
+
+func noting[T any](s *session, heights iter.Seq2[T, error]) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
 		var warning sync.Once
-		for block, err := range s.Client.Megablocks(ctx, transactions, o) {
+		for height, err := range heights {
 			if err := s.noteHeight(); err != nil {
 				warning.Do(func() { slog.Warn("the next command may read an older height", "error", err) })
 			}
-			if !yield(block, err) {
+			if !yield(height, err) {
 				return
 			}
 		}

@@ -127,8 +127,9 @@ func (c *cli) statement(ctx context.Context, s *session, name string, f statemen
 	}
 	units := units{}
 	for _, b := range statement.Balances {
-		units[b.Asset], err = chain.unitOf(ctx, b.Asset)
-		statement.Doubt(err)
+		if units[b.Asset], err = chain.unitOf(ctx, b.Asset); err != nil {
+			c.warn("%v", err)
+		}
 	}
 	if statement.Unreconciled != nil {
 		for reason := range strings.SplitSeq(statement.Unreconciled.Error(), "\n") {
@@ -203,7 +204,7 @@ type unit struct {
 
 type units map[string]unit
 
-// unitOf returns the unit that an asset's issuer gives it. With an error it returns one that is not proven.
+// unitOf returns the unit that an asset's issuer gives it. If that is not proven, it returns the smallest unit and the reason.
 func (c timedChain) unitOf(ctx context.Context, asset string) (unit, error) {
 	if slices.Contains(ledger.Assets(c.genesis), asset) {
 		return unit{asset, ledger.Decimals}, nil
@@ -217,7 +218,7 @@ func (c timedChain) unitOf(ctx context.Context, asset string) (unit, error) {
 	case found == nil:
 		return unit{name: "units of " + asset}, fmt.Errorf("%s is in its smallest unit, since a node says that %s has no schema, and no charter in force names one", asset, issuer)
 	case found.Certificate == nil:
-		return unit{asset, found.AssetDecimals}, fmt.Errorf("the decimals of %s are one node's word: no charter in force has them", asset)
+		return unit{name: "units of " + asset}, fmt.Errorf("%s is in its smallest unit, since its decimals are one node's word: no charter in force has them", asset)
 	default:
 		return unit{asset, found.AssetDecimals}, nil
 	}

@@ -193,8 +193,8 @@ func TestTheBooksEqualAModelAcrossAnInstallAnUpgradeMovesAndAFailover(t *testing
 	m.Pass(`install mint 1 bundles ""`)
 	m.pay("issue", 50000)
 	m.await(keepers)
-	if keepers[0].statement(t).Reconciled {
-		t.Error("a statement is reconciled although no charter has the mint's decimals")
+	if got := keepers[0].statement(t); !got.Reconciled || !slices.Contains(got.Balances, struct{ Asset, Closing string }{"units of mint-A", "50000"}) {
+		t.Errorf("while no charter has the mint's decimals, a statement is reconciled (%v) with the balances %v", got.Reconciled, got.Balances)
 	}
 	m.Move(m.Nodes[:2], schemaCall(m.Nodes[0]))
 	m.pay("issue", 25)

@@ -55,46 +55,82 @@ func (d *Database) checkCovers(ctx context.Context, account format.Address) erro
 	return err
 }
 
+// A trail is how far an index of accounts has come.
+type trail struct {
+	first format.Height
+	// below is the certificate of its last row in the table of megablocks, or nil before the first.
+	below *client.Certificate
+	noted time.Time
+}
+
+func (t *trail) next() format.Height {
+	if t.below == nil {
+		return t.first
+	}
+	return t.below.Manifest.Height + 1
+}
+
 // watch is [indexer.read] for such an index. Its table of megablocks has the first height, the last, and those with transactions.
-func (x *indexer) watch(ctx context.Context, p Progress, accounts []format.Address, ready chan<- *batch) error {
-	next, noted := p.Last+1, time.Now()
-	note := func(a *client.Activity) error {
-		b, err := x.rowsOfActivity(ctx, a)
-		if err != nil {
+func (x *indexer) watch(ctx context.Context, t *trail, accounts []format.Address, ready chan<- *batch) error {
+	for {
+		if again, err := x.watchUntilAPause(ctx, t, accounts, ready); err != nil || !again {
 			return err
-		}
-		b.first, next, noted = next, a.Height+1, time.Now()
-		select {
-		case ready <- b:
-			return nil
-		case <-ctx.Done():
-			return context.Cause(ctx)
 		}
 	}
-	for a, err := range x.chain.Watch(ctx, accounts, next, client.ReadOptions{}) {
-		if err == nil && next == p.First && a.Height > next {
-			err = note(&client.Activity{Height: next})
+}
+
+// watchUntilAPause reports whether the heights after the last row must be read again. A watch outlasts a recovery that voids heights,
+// and idle heights show no link between them. So after any pause in which one would fit, only what the chain still has counts.
+func (x *indexer) watchUntilAPause(ctx context.Context, t *trail, accounts []format.Address, ready chan<- *batch) (again bool, _ error) {
+	var heard time.Time // of the last height. The first counts as one after a pause.
+	passed := false     // It has seen idle heights above its last row.
+	for a, err := range x.chain.Watch(ctx, accounts, t.next(), client.ReadOptions{}) {
+		if err == nil && t.below == nil && a.Height > t.first {
+			err = x.note(ctx, t, &client.Activity{Height: t.first}, ready)
 		}
-		if err != nil {
-			return err
+		if err == nil && time.Since(heard) >= idleEvery {
+			if passed {
+				return true, nil
+			} else if t.below != nil {
+				_, err = stillHas(ctx, x.chain, t.below.Manifest.Height, t.below.Manifest.Root.String(), t.below.Manifest.Time)
+			}
+		}
+		if heard = time.Now(); err != nil {
+			return false, err
 		}
 		last := x.until != 0 && a.Height >= x.until
-		if len(a.Entries) > 0 || last || next == p.First || time.Since(noted) >= idleEvery {
-			if err := note(a); err != nil || last {
-				return err
+		if passed = len(a.Entries) == 0 && !last && t.below != nil && time.Since(t.noted) < idleEvery; !passed {
+			if err := x.note(ctx, t, a, ready); err != nil || last {
+				return false, err
 			}
 		}
 	}
-	return nil
+	return false, nil
 }
 
-func (x *indexer) rowsOfActivity(ctx context.Context, a *client.Activity) (_ *batch, err error) {
+// note hands on the rows of a height, and stands for the idle ones below it.
+func (x *indexer) note(ctx context.Context, t *trail, a *client.Activity, ready chan<- *batch) (err error) {
 	var c *client.Certificate
 	if len(a.Entries) > 0 {
 		c = a.Entries[0].Certificate
 	} else if c, err = x.chain.Roots(ctx, client.ReadOptions{Height: a.Height}); err != nil {
-		return nil, err
+		return err
 	}
+	b, err := x.rowsOfActivity(ctx, a, c)
+	if err != nil {
+		return err
+	}
+	b.first = t.next()
+	t.below, t.noted = c, time.Now()
+	select {
+	case ready <- b:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (x *indexer) rowsOfActivity(ctx context.Context, a *client.Activity, c *client.Certificate) (_ *batch, err error) {
 	tookEffect := map[format.Height]time.Time{} // by the height that ordered
 	for _, e := range a.Entries {
 		if _, ok := tookEffect[e.Ordered]; !ok {
@@ -106,8 +142,10 @@ func (x *indexer) rowsOfActivity(ctx context.Context, a *client.Activity) (_ *ba
 	return x.schemas.rowsBy(ctx, a.Height, func(schemaOf schemas) (*batch, error) {
 		b := newBatch(a.Height, c)
 		for position, e := range a.Entries {
-			settled := &client.Settled{Result: format.Result{ID: e.ID, Outcome: e.Outcome, Outputs: e.Outputs}, Tx: e.Tx}
-			settled.Time = tookEffect[e.Ordered].UnixMilli()
+			settled := &client.Settled{Result: format.Result{ID: e.ID, Outcome: e.Outcome, Outputs: e.Outputs}}
+			if !e.MayBeTurnedAway() && e.Tx.Legs[0].App != format.NodeApp {
+				settled.Tx, settled.Time = e.Tx, tookEffect[e.Ordered].UnixMilli()
+			}
 			if err := b.addTransaction(place{int64(a.Height), int64(position)}, settled, nil, schemaOf); err != nil {
 				return nil, fmt.Errorf("transaction %s of height %d: %w", e.ID, a.Height, err)
 			}

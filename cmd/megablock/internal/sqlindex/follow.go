@@ -115,7 +115,7 @@ func (x *indexer) follow(ctx context.Context) error {
 	group.Go(func() error {
 		defer close(ready)
 		if accounts != nil {
-			unread = x.watch(ctx, progress, accounts, ready)
+			unread = x.watch(ctx, &trail{first: progress.First, below: below, noted: time.Now()}, accounts, ready)
 		} else {
 			unread = x.read(ctx, progress.Last+1, below, ready)
 		}
@@ -168,7 +168,7 @@ func (x *indexer) commit(ctx context.Context, b *batch) error {
 	return fmt.Errorf("the database has come back with height %d, and not %d", progress.Last, b.first-1)
 }
 
-// confirm returns the certificate of a height of the index. It fails if the index has another megablock there.
+// confirm returns the certificate of the index's last row at or below a height. It fails if the chain has another megablock there.
 func (d *Database) confirm(ctx context.Context, chain Chain, height format.Height) (*client.Certificate, error) {
 	var (
 		root string
@@ -176,12 +176,20 @@ func (d *Database) confirm(ctx context.Context, chain Chain, height format.Heigh
 	)
 	reading, cancel := context.WithTimeout(ctx, databasePatience)
 	defer cancel()
-	err := d.db.QueryRowContext(reading, "SELECT root, time FROM megablocks WHERE height = $1", int64(height)).Scan(&root, timeScanner{&at})
+	// Only an index of accounts leaves out heights, and never its last.
+	const query = `SELECT m.height, m.root, m.time FROM megablocks m, progress p
+		WHERE m.height = (SELECT max(height) FROM megablocks WHERE height <= $1) AND (m.height = $1 OR p.layout = $2 AND $1 < p.height)`
+	err := d.db.QueryRowContext(reading, query, int64(height), layoutOfAccounts).Scan(&height, &root, timeScanner{&at})
 	if err != nil && !errors.Is(err, sql.ErrNoRows) {
 		return nil, err
 	}
+	return stillHas(ctx, chain, height, root, at.UnixMilli())
+}
+
+// stillHas returns the certificate of a height, and fails unless it has that root and time.
+func stillHas(ctx context.Context, chain Chain, height format.Height, root string, milliseconds int64) (*client.Certificate, error) {
 	c, err := chain.Roots(ctx, client.ReadOptions{Height: height})
-	if err == nil && (c.Manifest.Root.String() != root || c.Manifest.Time != at.UnixMilli()) {
+	if err == nil && (c.Manifest.Root.String() != root || c.Manifest.Time != milliseconds) {
 		err = fatal{fmt.Errorf("the index's height %d is not the chain's: %w", height, errVoid)}
 	}
 	return c, err

@@ -80,7 +80,7 @@ func (b *batch) addTransaction(at place, s *client.Settled, purses []format.Purs
 		}
 		if payment, _ := tx.Payment(); tx.IsKeyed() {
 			key, keyBytes = textOrBytes([]byte(payment.Key))
-			holder, deadline = payment.Account.String(), time.UnixMilli(tx.Sections().NotAfter).UTC()
+			holder, deadline = payment.Account.String(), format.TimeOf(tx.Sections().NotAfter)
 		}
 		if memo, memoBytes = textOrBytes(tx.Memo()); s.Outcome.Status == format.Applied {
 			tookEffect = time.UnixMilli(s.Time).UTC()
@@ -129,8 +129,11 @@ func (b *batch) addLeg(at place, s *client.Settled, leg int, purses []format.Pur
 	if purses == nil { // It is a single, or an index of accounts has no transcript.
 		var err error
 		if before, err = ledger.Taken(call, s.Outputs.Of(leg)); err != nil {
-			return err
+			return nil //nolint:nilerr // The leg has its row, and a statement notices that a movement is missing.
 		}
+	}
+	if unread != nil { // A method that reads no arguments may have applied with any bytes after its name.
+		call.Method, _, _ = format.CutMethod(s.Tx.Legs[leg].Call)
 	}
 	postings, err := ledger.Postings(actor, call, before, after)
 	for number, p := range postings {
