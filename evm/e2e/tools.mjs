@@ -158,8 +158,10 @@ await step("an Ethereum key signs a bundle over two instances, and a gateway rel
   const relay = (...legs) => b.request({ method: "megablock_sendBundle", params: [evm.forGateway(legs)] });
   await assert.rejects(relay(evm.withSignature(first, signature), second(payee)), /has not signed this bundle/);
   await assert.rejects(relay(leg("ledger", "withdraw", "USD", 1n), second(payee)), /needs an eth_signed leg/);
-  assert.equal((await relay(evm.withSignature(first, signature), second(other))).status, "applied");
-  await assert.rejects(relay(evm.withSignature(first, signature), second(other)), /next nonce/);
+  const outcome = await relay(evm.withSignature(first, signature), second(other));
+  assert.equal(outcome.status, "applied");
+  assert.deepEqual(await relay(evm.withSignature(first, signature), second(other)), outcome);
+  await assert.rejects(relay(evm.withSignature(first, signature), second(payee)), /next nonce/);
   await catchUp();
   assert.equal(await a.read("Token", td, "balanceOf", other), 7n * 10n ** 12n);
 });

@@ -166,7 +166,7 @@ func runGateway(ctx context.Context, args []string) error {
 		return err
 	}
 	defer config.Network.Close()
-	config.Log.Info("catching up", "instance", f.instance, "payer", format.AddressOf(config.Key).Checksummed())
+	config.Log.Info("catching up", "instance", f.instance, "payer", format.AddressOf(config.Key).Checksummed(), "actor", config.Actor().Checksummed())
 	return gateway.Run(ctx, config, func(ctx context.Context, g *gateway.Gateway) error {
 		config.Log.Info("serving", "address", listener.Addr(), "chain_id", g.Chain())
 		return g.Serve(ctx, listener, f.access)

@@ -135,6 +135,14 @@ func (b *block) include(t included, logs []*types.Log) {
 	}
 }
 
+// lastHeight returns the height of the last block that has not been taken, or zero.
+func (a *assembler) lastHeight() format.Height {
+	if len(a.blocks) == 0 {
+		return 0
+	}
+	return a.blocks[len(a.blocks)-1].Height
+}
+
 // take returns the blocks that were settled below a height. A block is settled whole, so those are complete.
 func (a *assembler) take(below format.Height) (whole []*block) {
 	for len(a.blocks) > 0 && a.blocks[0].Height < below {

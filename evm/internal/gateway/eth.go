@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -116,6 +115,9 @@ func (e eth) EstimateGas(ctx context.Context, a callArgs, at when, overrides *ob
 	if overrides != nil && len(*overrides) > 0 {
 		return 0, errOverrides
 	}
+	if at == nil || at.BlockNumber != nil && *at.BlockNumber < 0 && *at.BlockNumber != rpc.EarliestBlockNumber {
+		at = new(rpc.BlockNumberOrHashWithNumber(rpc.PendingBlockNumber))
+	}
 	gas, err := inView(ctx, e.g, at, func(v *view) (uint64, error) { return v.estimate(a) })
 	return quantity(gas), err
 }
@@ -176,14 +178,13 @@ func (e eth) GetTransactionByHash(hash common.Hash) (object, error) {
 
 // GetTransactionReceipt fails for a transaction that the gateway has dropped, since a tool would otherwise wait for ever.
 func (e eth) GetTransactionReceipt(hash common.Hash) (object, error) {
-	why, _ := e.g.drops.Peek(hash)
 	t, at, err := e.g.find(hash)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case t == nil && why != nil:
-		return nil, fmt.Errorf("the gateway has dropped the transaction: %w", why)
-	case t == nil:
+	} else if t == nil {
+		if err := e.g.whyDropped(hash); err != nil {
+			return nil, err
+		}
 		_, err := e.g.latest()
 		return nil, err
 	}
@@ -242,7 +243,7 @@ func (e eth) GetTransactionByBlockHashAndIndex(ctx context.Context, at rpc.Block
 
 // Actor returns the account that the legs of a relayed bundle act for, which its signature covers.
 func (m megablock) Actor() hexutil.Bytes {
-	return hexutil.Bytes(format.AddressOf(m.g.actor()).Value().Data)
+	return hexutil.Bytes(m.g.Actor().Value().Data)
 }
 
 // AddressOf returns the address by which contracts know a Megablock account.
@@ -266,9 +267,9 @@ func (m megablock) SendBundle(ctx context.Context, a bundleArgs) (object, error)
 	}
 	ctx, cancel := context.WithTimeout(ctx, receiptWait)
 	defer cancel()
-	receipt, err := m.g.relayBundle(ctx, legs, a.Feeds)
+	r, err := m.g.relayBundle(ctx, legs, a.Feeds)
 	if err != nil {
 		return nil, err
 	}
-	return object{"id": receipt.ID.String(), "height": quantity(receipt.Height), "status": receipt.Outcome.Status.String(), "outcome": receipt.Outcome.String()}, nil
+	return object{"id": r.ID.String(), "height": quantity(r.Height), "status": r.Status, "outcome": r.Outcome}, nil
 }

@@ -17,15 +17,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/megablock/client"
-	"tidewater.example/megablock/evm/internal/machine"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/wait"
-	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
 const (
@@ -34,8 +32,6 @@ const (
 	// While clients have asked for the latest block within watchedFor, a block older than tickEvery gets a successor.
 	watchedFor, tickEvery = 5 * time.Second, 2 * time.Second
 	retryAfter            = time.Second
-	// keptDrops is how many dropped transactions are remembered, to tell whoever asks for their receipts.
-	keptDrops = 1 << 16
 )
 
 // A Config describes a gateway.
@@ -48,19 +44,34 @@ type Config struct {
 	Log      *slog.Logger
 }
 
+// nodes is what a gateway needs of [client.Client], but for bundles.
+type nodes interface {
+	Network() *genesis.Genesis
+	Height() format.Height
+	Submit(context.Context, client.Transaction) (*client.Receipt, error)
+	SubmitSigned(context.Context, *format.Tx) (*client.Receipt, error)
+	Lookup(context.Context, format.ID, client.ReadOptions) (*client.Fate, error)
+	History(context.Context, client.HistoryQuery, client.ReadOptions) (*client.HistoryPage, error)
+	Query(context.Context, client.Query, client.ReadOptions) (*client.Answer, error)
+}
+
 // A Gateway is an instance as Ethereum's tools see it.
 type Gateway struct {
 	Config
-	index *index
-	chain uint64
-	reads *lru.Cache[readKey, []byte]
-	drops *lru.Cache[common.Hash, error]
-	work  chan struct{} // has a token for each call that runs or searches
-	wake  chan struct{} // the pool may have an envelope
+	nodes   nodes
+	network format.Hash // of its genesis
+	index   *index
+	chain   uint64
+	reads   *lru.Cache[readKey, []byte]
+	work    chan struct{} // has a token for each call that runs or searches
+	wake    chan struct{} // the pool may have an envelope
 
 	asked         atomic.Int64 // when a client last asked for the latest block, in Unix milliseconds
 	subscriptions atomic.Int64
 
+	relaying sync.Map // by a bundle's digest, a channel that is closed once its request has ended
+
+	// mu also covers the index's writes of blocks, waiting transactions and drops. So whoever holds it sees each transaction in one place.
 	mu   sync.Mutex
 	pool *pool
 	tip  tip
@@ -76,13 +87,17 @@ type tip struct {
 
 // Run keeps a gateway until ctx ends, or its index cannot go on. Once that has caught up it calls serve, which must end with its context.
 func Run(ctx context.Context, config Config, serve func(context.Context, *Gateway) error) error {
-	x, err := openIndex(vfs.Default, config.Dir, config.Log)
+	return run(ctx, config, config.Network, vfs.Default, serve)
+}
+
+func run(ctx context.Context, config Config, network nodes, disk vfs.FS, serve func(context.Context, *Gateway) error) error {
+	x, err := openIndex(disk, config.Dir, config.Log)
 	if err != nil {
 		return err
 	}
 	defer x.db.Close()
 	g := &Gateway{
-		Config: config, index: x, reads: lru.NewCache[readKey, []byte](keptReads), drops: lru.NewCache[common.Hash, error](keptDrops),
+		Config: config, nodes: network, index: x, reads: lru.NewCache[readKey, []byte](keptReads),
 		work: make(chan struct{}, maxWorking), wake: make(chan struct{}, 1), tip: tip{grown: make(chan struct{})},
 	}
 	g.pool = newPool(g.drop)
@@ -92,15 +107,16 @@ func Run(ctx context.Context, config Config, serve func(context.Context, *Gatewa
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.follow(ctx) })
-	group.Go(func() error {
+	group.Go(func() (err error) {
 		if err := g.awaitHeight(ctx, height); err != nil {
 			return err
 		}
-		if err := g.restore(); err != nil {
+		if g.withPool(func(p *pool) { err = g.restore(p, height) }); err != nil {
 			return err
 		}
-		group.Go(func() error { g.relay(ctx); return nil })
-		group.Go(func() error { g.keepTime(ctx); return nil })
+		for _, task := range []func(context.Context){g.relay, g.keepTime, g.watchGaps, g.resolveDoubts} {
+			group.Go(func() error { task(ctx); return nil })
+		}
 		return serve(ctx, g)
 	})
 	return group.Wait()
@@ -112,8 +128,8 @@ func (g *Gateway) Chain() uint64 { return g.chain }
 // open makes a block, and returns its height. That shows that the gateway can pay, gives
 // a new instance a root to prove reads by, and tells the index when it has caught up.
 func (g *Gateway) open(ctx context.Context) (format.Height, error) {
-	network := g.Network.Network().Founding().Hash()
-	identity := format.Sum(append(network[:], g.Instance...))
+	g.network = g.nodes.Network().Founding().Hash()
+	identity := format.Sum(append(g.network[:], g.Instance...))
 	stored, err := load[progress](g.index, []byte{keyProgress})
 	if err != nil {
 		return 0, err
@@ -136,13 +152,9 @@ func (g *Gateway) open(ctx context.Context) (format.Height, error) {
 		return 0, fmt.Errorf("%s must be an EVM instance, and %s able to pay for its legs: %w", g.Instance, format.AddressOf(g.Key).Checksummed(), err)
 	}
 	if stored == nil {
-		answer, err := g.Network.Query(ctx, client.Query{Application: g.Instance, Key: machine.HeadKey}, client.ReadOptions{})
+		head, err := g.head(ctx, 0)
 		if err != nil {
 			return 0, err
-		}
-		head, err := machine.Heads.Parse(answer.Value)
-		if err != nil {
-			return 0, fmt.Errorf("%s is no EVM instance: %w", g.Instance, err)
 		}
 		stored = &progress{Identity: identity, Chain: head.Chain}
 	}
@@ -152,95 +164,18 @@ func (g *Gateway) open(ctx context.Context) (format.Height, error) {
 }
 
 func (g *Gateway) tick(ctx context.Context) (*client.Receipt, error) {
-	return g.Network.Submit(ctx, client.Transaction{Key: g.Key, Legs: []format.Leg{client.Leg(g.Instance, "tick")}})
+	return g.nodes.Submit(ctx, client.Transaction{Key: g.Key, Legs: []format.Leg{client.Leg(g.Instance, "tick")}})
 }
 
 // keepTime makes blocks while somebody watches an idle instance, so that confirmations come and the latest block's time is near.
 func (g *Gateway) keepTime(ctx context.Context) {
-	for swept := time.Now(); wait.Sleep(ctx, tickEvery/2); {
+	for wait.Sleep(ctx, tickEvery/2) {
 		if time.Since(time.UnixMilli(g.asked.Load())) < watchedFor && time.Since(time.Unix(int64(g.newest().block.Time), 0)) >= tickEvery {
 			if _, err := g.tick(ctx); err != nil && ctx.Err() == nil {
 				g.Log.Warn("no block could be made", "error", err)
 			}
 		}
-		if time.Since(swept) > time.Minute {
-			swept = time.Now()
-			g.withPool(func(p *pool) { p.expire(swept) })
-		}
 	}
-}
-
-// follow extends the index by the instance's history.
-func (g *Gateway) follow(ctx context.Context) error {
-	at := g.newest().progress
-	a := assembler{instance: g.Instance, chain: g.chain, begun: at.Latest > 0, number: at.Latest, receipts: at.Receipts}
-	q := client.HistoryQuery{Subject: format.Subject{Application: g.Instance}, Cursor: format.Cursor{Height: at.Next}, Limit: client.MaxHistoryEntries, Wait: true}
-	for {
-		page, err := g.Network.History(ctx, q, client.ReadOptions{})
-		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == apiv1.ErrorCode_ERROR_CODE_PRUNED && refusal.Unheard == 0 {
-			return g.lacking(err)
-		}
-		if err != nil {
-			if !wait.Sleep(ctx, retryAfter) {
-				return ctx.Err()
-			}
-			g.Log.Warn("the instance's history cannot be read, and is tried again", "error", err)
-			continue
-		}
-		var current time.Time
-		for _, entry := range page.Entries {
-			if err := a.add(entry.Tx, entry.Receipt.Receipt); err != nil {
-				return g.lacking(err)
-			}
-			current = time.UnixMilli(entry.Certificate.HeaderTime)
-		}
-		if page.Done {
-			current = time.Now()
-		}
-		if err := g.extend(a.take(page.Next.Height), page.Next.Height, current); err != nil {
-			return err
-		}
-		q.Cursor = page.Next
-	}
-}
-
-func (g *Gateway) lacking(err error) error {
-	return fmt.Errorf("the index cannot go on: name an archive with --node, or remove %s to begin at the oldest height that is kept: %w", g.Dir, err)
-}
-
-// extend adds all blocks that were settled below a height.
-func (g *Gateway) extend(blocks []*block, next format.Height, current time.Time) error {
-	t, w := g.newest(), g.index.write()
-	for _, b := range blocks {
-		if t.Latest == 0 {
-			if t.First = b.Number; b.Number == 1 {
-				t.First = 0
-				w.addBlock(g.chain, &block{Time: uint64(g.Network.Network().Time.Unix())})
-			}
-		}
-		w.addBlock(g.chain, b)
-		t.Latest, t.Receipts, t.block = b.Number, b.receipts, b
-	}
-	t.Next = next
-	w.set([]byte{keyProgress}, t.progress)
-	if err := w.commit(); err != nil {
-		return err
-	}
-	g.withPool(func(p *pool) {
-		for _, b := range blocks {
-			for i := range b.txs {
-				p.included(&b.txs[i])
-			}
-			b.txs = nil
-		}
-		if current.After(t.current) {
-			t.current = current
-		}
-		close(t.grown)
-		t.grown = make(chan struct{})
-		g.tip = t
-	})
-	return nil
 }
 
 func (g *Gateway) newest() tip {

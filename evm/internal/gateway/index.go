@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,11 +19,11 @@ import (
 	"tidewater.example/megablock/format"
 )
 
-// An index is a gateway's database. Its blocks can be made again from the instance's history, so they are not synced. The
-// transactions that wait cannot, so each is synced before it is acknowledged, and is deleted in the write that adds its block.
+// An index is a gateway's database. Its blocks can be made again from the instance's history, so no answer waits for their sync.
+// What the gateway has accepted or dropped cannot, so that is synced before any answer. A waiting transaction is deleted in the write that adds its block.
 type index struct {
 	db *pebble.DB
-	// kept counts the waiting transactions that were written, and synced is a count that a sync has covered.
+	// kept counts the writes that an answer must wait for, and synced is a count that a sync has covered.
 	kept, synced atomic.Uint64
 }
 
@@ -35,7 +36,14 @@ const (
 	keyPlace       = 'x' // transaction hash: a place
 	keyNonce       = 'n' // address: the nonce after its last transaction
 	keyWaiting     = 'w' // transaction hash: a waiting
+	keyDrop        = 'd' // transaction hash: why it was dropped
+	keyDropOrder   = 'e' // the count of earlier drops, modulo keptDrops: a transaction hash
+	keyDropCount   = 'c' // the count of all drops
+	keyBundle      = 'u' // digest: a relayed
 )
+
+// keptDrops is how many dropped transactions are remembered. Of an older one the gateway knows nothing.
+const keptDrops = 1 << 20
 
 // A progress says how far the index has come.
 type progress struct {
@@ -125,20 +133,48 @@ func (x *index) nonceOf(a common.Address) (uint64, error) {
 	return *nonce, err
 }
 
-// keep writes a waiting transaction, without a sync.
+// keep writes a waiting transaction, which may have been dropped before.
 func (x *index) keep(w *waiting) error {
-	defer x.kept.Add(1)
 	change := x.write()
 	change.set(keyOf(keyWaiting, w.Tx.Hash().Bytes()), w)
+	change.remove(keyOf(keyDrop, w.Tx.Hash().Bytes()))
+	return x.promise(change)
+}
+
+// drop puts a reason in place of a waiting transaction. It serves one goroutine at a time.
+func (x *index) drop(hash common.Hash, why string) error {
+	count, err := load[uint64](x, []byte{keyDropCount})
+	count = cmp.Or(count, new(uint64))
+	turn := binary.BigEndian.AppendUint64([]byte{keyDropOrder}, *count%keptDrops)
+	oldest, oldestErr := load[common.Hash](x, turn)
+	change := x.write()
+	if change.err = errors.Join(err, oldestErr); oldest != nil {
+		change.remove(keyOf(keyDrop, oldest[:]))
+	}
+	change.remove(keyOf(keyWaiting, hash[:]))
+	change.set(keyOf(keyDrop, hash[:]), why)
+	change.set(turn, hash)
+	change.set([]byte{keyDropCount}, *count+1)
+	return x.promise(change)
+}
+
+// promise commits a write that the next [index.sync] must cover.
+func (x *index) promise(change *write) error {
+	defer x.kept.Add(1)
 	return change.commit()
 }
 
 // sync comes before each answer, and so once for a whole batch of requests. It costs nothing if all that was kept is on the disk.
 func (x *index) sync() error {
-	kept := x.kept.Load()
-	if x.synced.Load() >= kept {
+	if x.synced.Load() >= x.kept.Load() {
 		return nil
 	}
+	return x.flush()
+}
+
+// flush puts all that was written on the disk.
+func (x *index) flush() error {
+	kept := x.kept.Load()
 	err := x.db.LogData(nil, pebble.Sync)
 	if err == nil {
 		x.synced.Store(kept) // If an older count overwrites a newer, that costs one sync too many.
@@ -159,9 +195,7 @@ func (w *write) set(key []byte, value any) {
 	w.err = errors.Join(w.err, err, w.batch.Set(key, encoded, nil))
 }
 
-func (w *write) forget(hash common.Hash) {
-	w.err = errors.Join(w.err, w.batch.Delete(keyOf(keyWaiting, hash[:]), nil))
-}
+func (w *write) remove(key []byte) { w.err = errors.Join(w.err, w.batch.Delete(key, nil)) }
 
 func (w *write) addBlock(chain uint64, b *block) {
 	w.set(blockKey(b.Number), b)
@@ -171,7 +205,7 @@ func (w *write) addBlock(chain uint64, b *block) {
 		w.set(at.key(), t)
 		w.set(keyOf(keyPlace, t.Hash[:]), at)
 		w.set(keyOf(keyNonce, t.Run.From[:]), t.Run.Nonce+1)
-		w.forget(t.Hash)
+		w.remove(keyOf(keyWaiting, t.Hash[:]))
 	}
 }
 

@@ -15,6 +15,11 @@ import (
 // finish learns from the receipt of an envelope, and frees its senders. The index must have the receipt's
 // height, so that what has run is gone already. An outcome that is expired stands for none at all.
 func (p *pool) finish(e *envelope, outcome format.Outcome, output format.Output) {
+	if e.unanswered != (format.ID{}) {
+		for _, w := range e.txs {
+			w.doubt(doubt{e.unanswered, e.unanswered.Expiry()})
+		}
+	}
 	switch first := e.txs[0]; {
 	case outcome.Status == format.Applied:
 		_, messages, _ := machine.Report(output)

@@ -40,6 +40,10 @@ type waiting struct {
 	Arrived uint64 // in Unix nanoseconds
 
 	sent bool
+	// doubts are its envelopes that have no receipt, and may yet run. It is not called dropped while there are any.
+	doubts []doubt
+	// leaving, unless nil, is why it will not be sent again. It is then in no queue, and waits only for its doubts to end.
+	leaving error
 	// What earlier envelopes have taught: that it needs one of its own, of some size, and perhaps with growth.
 	alone, growth  bool
 	size, refusals int
@@ -50,21 +54,24 @@ type queue struct {
 	next  uint64 // at most the sender's nonce
 	txs   map[uint64]*waiting
 	taken bool // it is among the ready ones, or has an envelope under way
+	// checked is the index's count of receipts when the sender's nonce was last read, plus one.
+	checked uint64
 }
 
 // A pool decides what goes into which envelope. Lanes may reorder envelopes, so a sender is in only
 // one at a time, with all its consecutive nonces. The pool does no I/O and has no lock.
 type pool struct {
-	queues map[common.Address]*queue
-	byHash map[common.Hash]*waiting
-	bytes  int
-	ready  []common.Address // in the order in which they have become so
-	// dropped hears of each transaction that leaves for another reason than its own block.
+	queues  map[common.Address]*queue
+	byHash  map[common.Hash]*waiting
+	bytes   int
+	leavers map[common.Hash]*waiting
+	ready   []common.Address // in the order in which they have become so
+	// dropped hears of each transaction that is in no block, and that no envelope of this gateway can still run.
 	dropped func(*waiting, error)
 }
 
 func newPool(dropped func(*waiting, error)) *pool {
-	return &pool{queues: map[common.Address]*queue{}, byHash: map[common.Hash]*waiting{}, dropped: dropped}
+	return &pool{queues: map[common.Address]*queue{}, byHash: map[common.Hash]*waiting{}, leavers: map[common.Hash]*waiting{}, dropped: dropped}
 }
 
 // nextNonce returns the nonce after the sender's consecutive transactions, given a lower bound on its nonce.
@@ -97,8 +104,8 @@ func (p *pool) check(w *waiting, nonce uint64) error {
 	return nil
 }
 
-// add takes a transaction, in place of an older one with the same nonce that has never been sent. Another may have come or
-// left since [pool.check], and a crash may have brought back one that was replaced, so add may yet drop it and return why.
+// add takes a transaction, in place of an older one with the same nonce that has never been sent.
+// What a restart brings back has had no [pool.check], so add may yet drop it and return why.
 func (p *pool) add(w *waiting, nonce uint64) error {
 	q := p.queues[w.From]
 	if q == nil {
@@ -106,6 +113,11 @@ func (p *pool) add(w *waiting, nonce uint64) error {
 		p.queues[w.From] = q
 	}
 	defer p.advance(w.From, nonce)
+	if left := p.leavers[w.Tx.Hash()]; left != nil {
+		w.doubts = left.doubts
+		p.remove(left, nil)
+	}
+	p.byHash[w.Tx.Hash()], p.bytes = w, p.bytes+int(w.Tx.Size())
 	var refusal error
 	switch held := q.txs[w.Tx.Nonce()]; {
 	case w.Tx.Nonce() < max(nonce, q.next):
@@ -116,21 +128,28 @@ func (p *pool) add(w *waiting, nonce uint64) error {
 		p.remove(held, fmt.Errorf("transaction %s has replaced it", w.Tx.Hash()))
 	}
 	if refusal != nil {
-		p.dropped(w, refusal)
+		p.remove(w, refusal)
 		return refusal
 	}
-	q.txs[w.Tx.Nonce()], p.byHash[w.Tx.Hash()] = w, w
-	p.bytes += int(w.Tx.Size())
+	q.txs[w.Tx.Nonce()] = w
 	return nil
 }
 
-// remove takes a transaction out if it is still there, and reports it as dropped unless why is nil.
+// remove takes a transaction out if it is still there. Unless why is nil, it reports it as dropped once no envelope can run it.
 func (p *pool) remove(w *waiting, why error) {
-	if p.byHash[w.Tx.Hash()] != w {
+	hash := w.Tx.Hash()
+	if p.byHash[hash] != w {
 		return
 	}
-	delete(p.byHash, w.Tx.Hash())
-	delete(p.queues[w.From].txs, w.Tx.Nonce())
+	if q := p.queues[w.From]; q != nil && q.txs[w.Tx.Nonce()] == w {
+		delete(q.txs, w.Tx.Nonce())
+	}
+	if why != nil && len(w.doubts) > 0 && !errors.Is(why, errNonceUsed) {
+		w.leaving, p.leavers[hash] = why, w
+		return
+	}
+	delete(p.byHash, hash)
+	delete(p.leavers, hash)
 	if p.bytes -= int(w.Tx.Size()); why != nil {
 		p.dropped(w, why)
 	}
@@ -175,6 +194,24 @@ func (p *pool) release(from common.Address) {
 	p.advance(from, 0)
 }
 
+// behindGaps returns some of the senders that wait behind a gap, and whose nonces have not been read since the index had a count of receipts.
+func (p *pool) behindGaps(receipts uint64, most int) (senders []common.Address) {
+	for from, q := range p.queues {
+		if !q.taken && q.checked <= receipts && len(senders) < most {
+			senders = append(senders, from)
+		}
+	}
+	return senders
+}
+
+// observe notes a sender's nonce, as it was when the index had a count of receipts.
+func (p *pool) observe(from common.Address, nonce, receipts uint64) {
+	if q := p.queues[from]; q != nil {
+		q.checked = receipts + 1
+		p.advance(from, nonce)
+	}
+}
+
 // expire drops what has waited too long behind a gap.
 func (p *pool) expire(now time.Time) {
 	for from, q := range p.queues {
@@ -191,6 +228,7 @@ func (p *pool) expire(now time.Time) {
 type envelope struct {
 	txs        []*waiting
 	gas, bytes uint64
+	unanswered format.ID // its last signing, if that has no receipt and may yet run
 }
 
 func (e *envelope) fits(w *waiting) bool {

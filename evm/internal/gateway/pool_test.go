@@ -37,7 +37,7 @@ type rig struct {
 }
 
 func newRig(t *testing.T) *rig {
-	config := `{"program":"evm","admin":"0x1111111111111111111111111111111111111111","chain_id":1}`
+	config := fmt.Sprintf(`{"program":"evm","admin":%q,"chain_id":1,"balances":{%[1]q:100}}`, evmtest.NewWallet("rich", 1).Address)
 	r := &rig{drops: map[common.Hash]error{}, blocks: assembler{instance: "evm", chain: 1}}
 	r.network = must.Get(appkittest.New(appkittest.Config{Apps: []appkit.App{app.App}, Sections: []genesis.Application{{Name: "evm", Config: []byte(config)}}}))
 	t.Cleanup(r.network.Close)

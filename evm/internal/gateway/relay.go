@@ -1,12 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
-	"crypto"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -17,7 +16,6 @@ import (
 	"github.com/holiman/uint256"
 
 	"tidewater.example/megablock/client"
-	"tidewater.example/megablock/client/evm"
 	"tidewater.example/megablock/evm/internal/machine"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/wait"
@@ -27,6 +25,12 @@ import (
 // maxUnderWay bounds the envelopes without a receipt. A transaction leaves at once while there are
 // fewer, and otherwise shares the next envelope with all that have come meanwhile.
 const maxUnderWay = 64
+
+// maxEnvelopeLife bounds the heights in which an envelope can be ordered, since a drop may have to wait for those. They take at least 15 seconds.
+const maxEnvelopeLife = 300
+
+// maxGapReads bounds the nonces that one round of [Gateway.watchGaps] reads.
+const maxGapReads = 256
 
 func (g *Gateway) withPool(use func(*pool)) {
 	g.mu.Lock()
@@ -39,52 +43,22 @@ func (g *Gateway) withPool(use func(*pool)) {
 	}
 }
 
-// drop keeps the reason for whoever asks for the receipt. If the deletion is lost in a crash, the transaction is only tried again.
-func (g *Gateway) drop(w *waiting, why error) {
-	g.drops.Add(w.Tx.Hash(), why)
-	change := g.index.write()
-	if change.forget(w.Tx.Hash()); change.commit() != nil {
-		g.Log.Error("a dropped transaction stays in the index", "hash", w.Tx.Hash())
-	}
-}
-
-// restore puts what was waiting at the last stop into the pool. Some of it may have been sent. Sending
-// that again is safe, since a nonce can be used only once.
-func (g *Gateway) restore() error {
+// restore puts what was waiting at the last stop into the pool, given a height that was committed since. Any of it may be
+// in an envelope that can still run. Sending that again is safe, since a nonce can be used only once.
+func (g *Gateway) restore(p *pool, height format.Height) error {
+	earlier := doubt{expiry: height + g.nodes.Network().Window}
 	for w, err := range scan[waiting](g.index, []byte{keyWaiting}, []byte{keyWaiting + 1}) {
+		var nonce uint64
 		if err == nil {
-			err = g.enter(w, 0)
+			nonce, err = g.index.nonceOf(w.From)
 		}
-		if err != nil && !errors.Is(err, errNonceUsed) && !errors.Is(err, errUnderWay) {
+		if err != nil {
 			return err
 		}
+		w.doubt(earlier)
+		_ = p.add(w, nonce) // It has dropped what it refuses.
 	}
 	return nil
-}
-
-// enter adds a transaction that is in the index to the pool, given a lower bound on its sender's nonce.
-func (g *Gateway) enter(w *waiting, nonce uint64) (err error) {
-	// A block gets into the index before the pool hears of it. So unless the pool has
-	// heard of one during the reads, either they show the transaction, or the pool will hear.
-	for overtaken := true; overtaken; {
-		heard := g.newest().Latest
-		var at *place
-		indexed, readErr := g.index.nonceOf(w.From)
-		if readErr == nil && w.Tx.Nonce() < indexed { // Otherwise no block has it.
-			at, readErr = g.index.placeOf(w.Tx.Hash())
-		}
-		g.withPool(func(p *pool) {
-			switch err, overtaken = readErr, g.tip.Latest != heard; {
-			case err != nil, overtaken, p.byHash[w.Tx.Hash()] != nil:
-			case at != nil:
-				g.drop(w, nil)
-			default:
-				g.drops.Remove(w.Tx.Hash())
-				err = p.add(w, max(nonce, indexed))
-			}
-		})
-	}
-	return err
 }
 
 // admit accepts a signed transaction, which survives a crash after the next [index.sync]. It is no error to send one again.
@@ -101,22 +75,35 @@ func (g *Gateway) admit(ctx context.Context, raw []byte) (common.Hash, error) {
 		return common.Hash{}, fmt.Errorf("invalid sender: %w", err)
 	}
 	nonce, err := g.checkSender(ctx, w)
-	var known bool
-	g.withPool(func(p *pool) {
-		if known = p.byHash[tx.Hash()] != nil; err == nil {
-			err = p.check(w, nonce)
-		}
-	})
-	if known || err != nil {
-		if at, _ := g.index.placeOf(tx.Hash()); known || at != nil {
-			return tx.Hash(), nil
-		}
+	g.withPool(func(p *pool) { err = g.enter(p, w, nonce, err) })
+	if err != nil {
 		return common.Hash{}, err
+	}
+	return tx.Hash(), nil
+}
+
+// enter adds a transaction unless the gateway has it already, given the results of [Gateway.checkSender].
+func (g *Gateway) enter(p *pool, w *waiting, nonce uint64, refusal error) error {
+	indexed, err := g.index.nonceOf(w.From) // A block may have come since.
+	if err != nil {
+		return err
+	}
+	held, nonce := p.byHash[w.Tx.Hash()], max(nonce, indexed)
+	if held != nil && held.leaving == nil {
+		p.advance(w.From, nonce)
+		return nil
+	}
+	if refusal = cmp.Or(refusal, p.check(w, nonce)); refusal != nil {
+		at, err := g.index.placeOf(w.Tx.Hash())
+		if at != nil || held != nil || err != nil { // It has run, or yet may.
+			return err
+		}
+		return refusal
 	}
 	if err := g.index.keep(w); err != nil {
-		return common.Hash{}, err
+		return err
 	}
-	return tx.Hash(), g.enter(w, nonce)
+	return p.add(w, nonce)
 }
 
 // checkAlone refuses what could not run on any state.
@@ -144,11 +131,13 @@ func (g *Gateway) checkAlone(tx *types.Transaction) error {
 }
 
 // checkSender returns a lower bound on the sender's nonce. The usual transaction costs nothing and has the next nonce, and needs no read.
+// It does if the index knows neither the sender nor the first blocks, since one of those may have this very transaction.
 func (g *Gateway) checkSender(ctx context.Context, w *waiting) (uint64, error) {
 	nonce, err := g.index.nonceOf(w.From)
 	var next uint64
-	g.withPool(func(p *pool) { next = p.nextNonce(w.From, nonce) })
-	if err != nil || w.Tx.Nonce() <= next && w.Tx.Cost().Sign() == 0 {
+	var known bool
+	g.withPool(func(p *pool) { next, known = p.nextNonce(w.From, nonce), nonce > 0 || g.tip.First == 0 })
+	if err != nil || known && w.Tx.Nonce() <= next && w.Tx.Cost().Sign() == 0 {
 		return nonce, err
 	}
 	return inView(ctx, g, nil, func(v *view) (uint64, error) {
@@ -158,6 +147,27 @@ func (g *Gateway) checkSender(ctx context.Context, w *waiting) (uint64, error) {
 		}
 		return max(nonce, account.Nonce), nil
 	})
+}
+
+// watchGaps reads the nonces of the senders that wait behind a gap. A delegation raises a nonce without a transaction
+// of that sender, and an index that began late lacks its earlier ones. It also drops what has waited too long.
+func (g *Gateway) watchGaps(ctx context.Context) {
+	for swept := time.Now(); wait.Sleep(ctx, retryAfter); {
+		var senders []common.Address
+		t := g.newest()
+		g.withPool(func(p *pool) { senders = p.behindGaps(t.Receipts, maxGapReads) })
+		for _, from := range senders {
+			nonce, err := inView(ctx, g, numbered(t.Latest), func(v *view) (uint64, error) { return v.Account(from).Nonce, nil })
+			if err != nil {
+				break // The next round tries again.
+			}
+			g.withPool(func(p *pool) { p.observe(from, nonce, t.Receipts) })
+		}
+		if time.Since(swept) > time.Minute {
+			swept = time.Now()
+			g.withPool(func(p *pool) { p.expire(swept) })
+		}
+	}
 }
 
 // relay sends the pool's envelopes until ctx ends.
@@ -184,12 +194,15 @@ func (g *Gateway) relay(ctx context.Context) {
 
 // send returns what [pool.finish] needs. It pauses after a failure that is not the instance's verdict.
 func (g *Gateway) send(ctx context.Context, e *envelope) (format.Outcome, format.Output) {
-	leg, growth := e.leg(g.Instance)
-	t := client.Transaction{Key: g.Key, Legs: []format.Leg{leg}}
-	t.Growth = growth
-	receipt, err := g.Network.Submit(ctx, t)
+	tx, err := g.sign(e)
+	var receipt *client.Receipt
 	if err == nil {
-		err = g.awaitHeight(ctx, receipt.Height)
+		if receipt, err = g.nodes.SubmitSigned(ctx, tx); err == nil {
+			err = g.awaitHeight(ctx, receipt.Height)
+		}
+		if err != nil && client.OutlookOf(err) == client.MaySettle {
+			e.unanswered = tx.ID
+		}
 	}
 	outcome := format.Outcome{Status: format.Expired}
 	switch {
@@ -207,41 +220,15 @@ func (g *Gateway) send(ctx context.Context, e *envelope) (format.Outcome, format
 	return outcome, format.Output{}
 }
 
+func (g *Gateway) sign(e *envelope) (*format.Tx, error) {
+	leg, growth := e.leg(g.Instance)
+	life := min((g.nodes.Network().Window+1)/2, maxEnvelopeLife)
+	draft := format.Draft{Genesis: g.network, Salt: rand.Uint64(), Expiry: max(g.nodes.Height(), g.newest().Next-1) + life, Legs: []format.Leg{leg}}
+	draft.Growth = growth
+	return draft.Sign(g.Key)
+}
+
 func isUnfunded(err error) bool {
 	refusal, ok := errors.AsType[*client.Error](err)
 	return ok && refusal.Code == apiv1.ErrorCode_ERROR_CODE_UNFUNDED
-}
-
-// actor returns the key of the account that relayed legs act for. Any client can act for that, so it is not the one that pays.
-func (g *Gateway) actor() ed25519.PrivateKey {
-	seed := format.Sum(append([]byte("megablock gateway actor"), g.Key.Seed()...))
-	return ed25519.NewKeyFromSeed(seed[:])
-}
-
-// relayBundle pays for a bundle that an Ethereum key has signed, if a dry run shows that it would apply.
-func (g *Gateway) relayBundle(ctx context.Context, legs []format.Leg, feeds []format.Feed) (*client.Receipt, error) {
-	if slices.ContainsFunc(legs, func(l format.Leg) bool { return l.App == format.NodeApp }) ||
-		!slices.ContainsFunc(legs, func(l format.Leg) bool { return l.App == g.Instance && evm.IsSigned(l.Call) }) {
-		return nil, fmt.Errorf("a bundle needs an eth_signed leg in %s, and may have no node legs", g.Instance)
-	}
-	if g.GasPrice.Sign() > 0 {
-		return nil, errors.New("this gateway demands a price for gas, which a bundle cannot pay")
-	}
-	actor := g.actor()
-	t := client.Transaction{Key: g.Key, Cosigners: []crypto.Signer{actor}}
-	t.Act(format.OneKey(format.AddressOf(actor)).Party(), legs...)
-	t.Feeds = feeds
-	t, trace, err := evm.Pad(ctx, g.Network, t)
-	if err != nil {
-		return nil, err
-	}
-	if trace.Outcome.Status != format.Applied {
-		return nil, fmt.Errorf("the bundle was not sent, since it would be %s", trace.Outcome)
-	}
-	receipt, err := g.Network.Submit(ctx, t)
-	if err != nil {
-		return nil, err
-	}
-	_ = g.awaitHeight(ctx, receipt.Height) // so that the client's next read shows it; the receipt stands either way
-	return receipt, nil
 }

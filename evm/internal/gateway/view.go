@@ -28,6 +28,10 @@ const (
 // A when names a block. Nil is the latest.
 type when = *rpc.BlockNumberOrHash
 
+func numbered(number uint64) when {
+	return new(rpc.BlockNumberOrHashWithNumber(rpc.BlockNumber(number)))
+}
+
 var errNoBlock = errors.New("header not found")
 
 // blockAt returns nil if there is no such block yet. A block is final at once, so all names but earliest mean the latest.
@@ -111,7 +115,7 @@ func (g *Gateway) viewAt(ctx context.Context, at when) (*view, error) {
 		return nil, cmp.Or(err, errNoBlock)
 	}
 	v, t := &view{Gateway: g, ctx: ctx, after: b.Number, head: machine.Head{Chain: g.chain, Number: b.Number, Time: b.Time}}, g.newest()
-	if at == nil || at.BlockNumber != nil && *at.BlockNumber < 0 && *at.BlockNumber != rpc.EarliestBlockNumber {
+	if at != nil && at.BlockNumber != nil && *at.BlockNumber == rpc.PendingBlockNumber {
 		// The call stands for a transaction, which would run in a new block.
 		v.head.Number, v.head.Time = b.Number+1, max(b.Time, uint64(time.Now().Unix()))
 	}
@@ -136,7 +140,7 @@ func read[K, R any](v *view, table *appkit.Table[K, R], key K, keep bool) (recor
 	}
 	if !cached {
 		var answer *client.Answer
-		if answer, v.err = v.Network.Query(v.ctx, client.Query{Application: v.Instance, Key: []byte(k.key)}, client.ReadOptions{Height: v.height}); v.err != nil {
+		if answer, v.err = v.nodes.Query(v.ctx, client.Query{Application: v.Instance, Key: []byte(k.key)}, client.ReadOptions{Height: v.height}); v.err != nil {
 			return record
 		}
 		if value = bytes.Clone(answer.Value); keep { // The answer's memory has its proof too.
