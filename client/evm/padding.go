@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -54,11 +55,15 @@ func Padded(call []byte, size int) []byte {
 	return format.Text(strings.Repeat(".", max(1, size-len(call)-leastFrame))).Append(call)
 }
 
-// maxDryRuns lets every leg ask for more gas, and then for more room.
-const maxDryRuns = 2*format.MaxLegs + 4
+// maxDryRuns lets every leg ask for more gas, and then for more room, and get what [sizeForCall] finds.
+const maxDryRuns = 3*format.MaxLegs + 4
+
+var errSendInBundle = errors.New("send cannot be part of a bundle, since anyone could take its transactions out: use eth_signed")
 
 // Pad returns the transaction with the padding that dry runs show its legs to need, and some to spare for a change of
 // the state. It also returns the last dry run, whose outcome may be a rejection for another reason.
+//
+// A contract may catch the lack of gas, and do less. So a [Call] gets enough to do what it does with the most gas that it can have.
 //
 // Seals cover the padding, so pad before [client.Propose]. The signature of a [Signed] leg covers the padding of
 // all other kinds of leg, so with one of those in the bundle Pad changes only the signed legs.
@@ -68,25 +73,103 @@ func Pad(ctx context.Context, c *client.Client, t client.Transaction) (client.Tr
 		if _, err := c.FindPart(ctx, leg.App, client.ReadOptions{}); err != nil && leg.App != format.NodeApp {
 			return t, nil, err
 		}
+		if len(t.Legs) > 1 && methodOf(leg) == "send" && Runs(c, leg.App) { // An instance's first rules miss that before charter format 4.
+			return t, nil, errSendInBundle
+		}
 	}
 	anySigned := slices.ContainsFunc(t.Legs, func(l format.Leg) bool { return IsSigned(l.Call) })
 	paddable := func(leg int) bool {
 		return leg < len(t.Legs) && Runs(c, t.Legs[leg].App) && (!anySigned || IsSigned(t.Legs[leg].Call))
 	}
-	for runs := 1; ; runs++ {
+	for runs, sized := 1, 0; ; runs++ {
 		trace, err := dryRun(ctx, c, t)
 		if err != nil {
 			return t, nil, err
 		}
-		if trace.Outcome.Status == format.Applied {
-			return withSpare(ctx, c, t, trace, paddable)
-		}
 		leg, size := int(trace.Outcome.Leg), Needed(trace.Outcome)
-		if !paddable(leg) || size <= len(t.Legs[leg].Call) || runs == maxDryRuns {
+		for ; size == 0 && !anySigned && sized < min(len(t.Legs), len(trace.Legs)+1); sized++ {
+			leg = sized
+			if size, err = sizeForCall(ctx, c, t, leg, gasOf(trace, leg)); err != nil {
+				return t, nil, err
+			}
+		}
+		switch {
+		case paddable(leg) && size > len(t.Legs[leg].Call) && runs < maxDryRuns:
+			t.Legs[leg].Call = Padded(t.Legs[leg].Call, size)
+		case trace.Outcome.Status == format.Applied:
+			return withSpare(ctx, c, t, trace, paddable)
+		default:
 			return t, trace, nil
 		}
-		t.Legs[leg].Call = Padded(t.Legs[leg].Call, size)
 	}
+}
+
+func methodOf(leg format.Leg) string {
+	method, _, _ := format.CutMethod(leg.Call)
+	return method
+}
+
+// sizeForCall returns about the least size with which a call uses as much gas as it does with the most,
+// given what it uses now. It returns zero if the call needs no more, or if the leg is of another kind.
+func sizeForCall(ctx context.Context, c *client.Client, t client.Transaction, leg int, used uint64) (int, error) {
+	l := t.Legs[leg]
+	lacks, suffices := len(l.Call), mostBytes(t.Legs, leg)
+	if methodOf(l) != "call" || !Runs(c, l.App) || suffices <= lacks {
+		return 0, nil
+	}
+	t.Legs = slices.Clone(t.Legs)
+	gasWith := func(size int) (uint64, error) {
+		t.Legs[leg].Call = Padded(l.Call, size)
+		trace, err := dryRun(ctx, c, t)
+		if err != nil {
+			return 0, err
+		}
+		return gasOf(trace, leg), nil
+	}
+	want, err := gasWith(suffices)
+	if want == 0 || want == used {
+		return 0, err
+	}
+	for suffices-lacks > closeEnough {
+		size := (lacks + suffices) / 2
+		if gas, err := gasWith(size); err != nil {
+			return 0, err
+		} else if gas == want {
+			suffices = size
+		} else {
+			lacks = size
+		}
+	}
+	return suffices, nil
+}
+
+// closeEnough ends a search for a size after five dry runs.
+const closeEnough = 256
+
+// mostBytes returns the size to which a leg can be padded, beside the others in its instance.
+func mostBytes(legs []format.Leg, leg int) int {
+	const overshoot = 3 // of BytesFor and Padded together
+	left := uint64(MaxBundleGas)
+	for i, l := range legs {
+		if i != leg && l.App == legs[leg].App {
+			left -= min(left, Allowance(len(l.Call)))
+		}
+	}
+	return BytesFor(left) - overshoot
+}
+
+// gasOf returns what a leg of a dry run has used, or zero if it has not applied.
+func gasOf(trace *client.Trace, leg int) (gas uint64) {
+	if leg >= len(trace.Legs) {
+		return 0
+	}
+	_, events, _ := trace.Legs[leg].Output.Decode()
+	for _, e := range events {
+		if e.Method == "ran" && len(e.Args) > 0 {
+			gas += e.Args[0].Uint
+		}
+	}
+	return gas
 }
 
 // dryRun takes one of the first party's keys for the sender of a transaction that is to be proposed, and so has none yet.
@@ -110,7 +193,7 @@ func withSpare(ctx context.Context, c *client.Client, t client.Transaction, trac
 	roomy, grown := t, false
 	roomy.Legs = slices.Clone(t.Legs)
 	for i, leg := range trace.Legs {
-		if size := comfortableSize(leg.Output); paddable(i) && size > len(t.Legs[i].Call) {
+		if size := comfortableSize(gasOf(trace, i), leg.Output); paddable(i) && size > len(t.Legs[i].Call) {
 			roomy.Legs[i].Call, grown = Padded(t.Legs[i].Call, size), true
 		}
 	}
@@ -123,14 +206,7 @@ func withSpare(ctx context.Context, c *client.Client, t client.Transaction, trac
 }
 
 // comfortableSize allows for refunds, which hide up to a fifth of the gas, and for numbers that get longer.
-func comfortableSize(output format.Output) int {
-	var gas uint64
-	_, events, _ := output.Decode()
-	for _, e := range events {
-		if e.Method == "ran" && len(e.Args) > 0 {
-			gas += e.Args[0].Uint
-		}
-	}
+func comfortableSize(gas uint64, output format.Output) int {
 	return max(BytesFor(gas+gas/2), output.Size()+output.Size()/8-format.OutputSlack)
 }
 

@@ -44,6 +44,9 @@ var functionPattern = regexp.MustCompile(`^[A-Za-z_$][\w$]*\((.*)\)$`)
 // encodeFunctions finds each "INSTANCE call ADDRESS 'f(uint256,address)' ARGUMENT..." among a
 // command's arguments, and writes the function and its arguments as the pieces of calldata.
 func encodeFunctions(args []string, isInstance func(string) bool) ([]string, error) {
+	if err := checkAddresses(args, isInstance); err != nil {
+		return nil, err
+	}
 	args = slices.Clone(args)
 	for i := 3; i < len(args); i++ {
 		signature, ends := strings.CutSuffix(args[i], ",")
@@ -70,6 +73,22 @@ func encodeFunctions(args []string, isInstance func(string) bool) ([]string, err
 		}
 	}
 	return args, nil
+}
+
+var addressPattern = regexp.MustCompile(`^0x[[:xdigit:]]{40}$`)
+
+// checkAddresses refuses an Ethereum address that fails its checksum, in any leg of an instance that takes addresses.
+func checkAddresses(args []string, isInstance func(string) bool) error {
+	var inLeg bool
+	for i, arg := range args {
+		word, ends := strings.CutSuffix(arg, ",")
+		inLeg = inLeg || i > 0 && slices.Contains([]string{"call", "deposit", "eth_signed"}, word) && isInstance(args[i-1])
+		if _, err := evm.ParseAddress(word); err != nil && inLeg && addressPattern.MatchString(word) {
+			return err
+		}
+		inLeg = inLeg && !ends
+	}
+	return nil
 }
 
 var uintPattern = regexp.MustCompile(`^uint([1-9]\d*)$`)

@@ -1,15 +1,19 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 
+	"tidewater.example/megablock/client/evm"
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/evm/internal/evmtest"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 // The gateway has no credit. The public quota holds a window of its rate, which is less than the price of the largest envelope.
@@ -27,4 +31,16 @@ func TestATransactionThatTheGatewayCannotPayForIsDroppedWithTheReason(t *testing
 		return err != nil
 	})
 	WantText(t, fmt.Sprint(err), "has dropped the transaction", "unfunded")
+}
+
+func TestATipNeedsNoFundsWhereThereAreNoCoins(t *testing.T) {
+	config := must.Get(json.Marshal(evm.Config{Program: evm.Program, Admin: evm.Address(alice), ChainID: chains["bankA"]}))
+	g := startGateway(start(t, 1, genesis.Application{Name: "bankA", Config: config}), "bankA")
+	raw := evmtest.NewWallet("a", chains["bankA"]).SignTx(types.DynamicFeeTx{To: &alice, Gas: 21_000, GasTipCap: common.Big1, GasFeeCap: common.Big1})
+	hash := ask[common.Hash](g, "eth_sendRawTransaction", hexutil.Bytes(raw))
+	type receipt struct{ Status, EffectiveGasPrice string }
+	Await(t, "the receipt", func() bool { return ask[*receipt](g, "eth_getTransactionReceipt", hash) != nil })
+	if got := ask[receipt](g, "eth_getTransactionReceipt", hash); got != (receipt{"0x1", "0x0"}) {
+		t.Errorf("the receipt is %+v", got)
+	}
 }

@@ -142,6 +142,21 @@ await step("a repeat is the same payment, although its dry run finds no padding"
   for (let i = 0; i < 2; i++) command(`--reference 2 bankB call ${desk} burn(uint256) 600000`);
 });
 
+await step("a call gets the gas to do all of its work, even if it would not fail without", async () => {
+  for (const name of ["tryBurn", "burnIfAble", "demand"]) {
+    const { outputs } = await settle([evm.call("bankB", desk, calldata("Desk", name, 900_000n)), evm.call("bankB", desk, calldata("Desk", name, 300_000n))]);
+    assert.deepEqual(outputs.map(({ values }) => values[0].at(-1)), [1, 1], name);
+    assert.match(command(`bankB call ${desk} ${name}(uint256) 1900000`), /result +1\n[^]*outcome +applied/, name);
+  }
+});
+
+await step("an address that fails its checksum is refused", async () => {
+  const slip = me.address.replace(/6$/, "7");
+  assert.throws(() => evm.deposit("bankA", slip, "USD", "all"), /fails its checksum/);
+  assert.throws(() => evm.call("bankA", slip), /fails its checksum/);
+  assert.throws(() => evm.signed("bankA", { from: slip, nonce: 0, deadline, gas: 1n }, td), /fails its checksum/);
+});
+
 await step("a contract tells the oracle's price from a typed one", async () => {
   const price = leg("oracle", "require", 0n, 0n, 9_999_999n);
   const priced = (value) => evm.call("bankB", desk, calldata("Desk", "priced", viem.keccak256(price.call)), value);

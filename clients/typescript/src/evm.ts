@@ -23,11 +23,25 @@ export interface EvmLeg extends Leg {
   evm: true;
 }
 
-const [baseGas, gasPerByte, outputSlack, signatureBytes, maxDryRuns] = [250_000, 256, 256, 65, 36];
+const [baseGas, gasPerByte, maxBundleGas, outputSlack, signatureBytes, maxDryRuns] = [250_000, 256, 2_000_000, 256, 65, 52];
 
 const toHex = (bytes: Uint8Array): Hex => `0x${hex(bytes)}`;
-const valueOf = (piece: Piece): Piece => (typeof piece === "string" && piece.startsWith("0x") ? unhex(piece.slice(2)) : piece);
-const addressBytes = (address: Hex) => unhex(address.slice(2), 20);
+
+/** If the case of an address's digits is mixed, it must be that of EIP-55's checksum. */
+function addressBytes(address: string): Uint8Array {
+  const digits = address.slice(2);
+  const [bytes, lower] = [unhex(digits, 20), digits.toLowerCase()];
+  const hash = hex(keccak_256(utf8(lower)));
+  const checksummed = lower.replace(/[a-f]/g, (letter, i: number) => (hash.charAt(i) >= "8" ? letter.toUpperCase() : letter));
+  wellFormed([lower, digits.toUpperCase(), checksummed].includes(digits), `the address ${address} fails its checksum, so it has a slip`);
+  return bytes;
+}
+
+function valueOf(piece: Piece): Piece {
+  if (typeof piece !== "string" || !piece.startsWith("0x")) return piece;
+  return piece.length === 42 ? addressBytes(piece) : unhex(piece.slice(2));
+}
+
 const isEvm = (leg: Leg): leg is EvmLeg => "evm" in leg;
 
 function evmLeg(instance: string, method: string, ...pieces: Piece[]): EvmLeg {
@@ -98,17 +112,33 @@ export function padded(leg: EvmLeg, size: number): EvmLeg {
   return { ...leg, call: writeValue(new Writer().raw(bare), ".".repeat(Math.max(1, size - bare.length - 2))).done() };
 }
 
+const allowance = (leg: Leg) => baseGas + gasPerByte * leg.call.length;
+const bytesFor = (gas: number) => Math.ceil((gas - baseGas) / gasPerByte);
+
+/** What a leg has used, or zero if it has not applied. */
+const gasOf = (output?: Output) => (output?.events ?? []).map(decodeCall).reduce((sum, event) => sum + (event.name === "ran" ? Number(event.values[0]) : 0), 0);
+
 /** Allows for refunds, which hide up to a fifth of the gas, and for numbers that get longer. */
-function comfortableSize({ values, events }: Output): number {
-  const gas = events.map(decodeCall).reduce((sum, event) => sum + (event.name === "ran" ? Number(event.values[0]) : 0), 0);
-  const size = [...values, ...events].reduce((sum, item) => sum + item.length + 2, 2);
-  return Math.ceil(Math.max((gas * 1.5 - baseGas) / gasPerByte, size * 1.125 - outputSlack));
+function comfortableSize(output: Output): number {
+  const size = [...output.values, ...output.events].reduce((sum, item) => sum + item.length + 2, 2);
+  return Math.max(bytesFor(gasOf(output) * 1.5), Math.ceil(size * 1.125 - outputSlack));
 }
+
+/** The size to which a leg can be padded, beside the others in its instance. Rounding and `padded` may add three bytes. */
+const mostBytes = (legs: Leg[], at: number) =>
+  bytesFor(legs.reduce((left, leg, i) => (i !== at && leg.application === legs[at]?.application ? left - allowance(leg) : left), maxBundleGas)) - 3;
+
+/** Ends a search for a size after five dry runs. */
+const closeEnough = 256;
+
+const beforeCall = encodeCall("call");
+const isCall = (leg: Leg) => beforeCall.every((byte, i) => leg.call[i] === byte);
 
 type Unproposed = Terms & { key: Signer; cosigners?: Signer[] };
 
 /**
  * Returns the transaction with the padding that dry runs show its legs to need, and some to spare. Bytes buy a leg's gas, and the room for its logs.
+ * A contract may catch the lack of gas, and do less. So a `call` gets enough to do what it does with the most gas that it can have.
  * The signature of a `signed` leg covers the padding of all other kinds of leg, so with one of those in the bundle only the signed legs change.
  */
 export async function pad<T extends Unproposed>(client: Client, transaction: T, limits: Limits = {}): Promise<T> {
@@ -117,14 +147,34 @@ export async function pad<T extends Unproposed>(client: Client, transaction: T, 
     const legs = t.legs.map((leg, i) => (paddable(leg) ? padded(leg, sizeOf(i)) : leg));
     return legs.every((leg, i) => leg === t.legs[i]) ? t : { ...t, legs };
   };
-  for (let runs = 0; runs < maxDryRuns; runs++) {
+  const withSize = (at: number, size: number) => grown(transaction, (i) => (i === at ? size : 0));
+  /** Gives a call about the least with which it uses as much gas as it does with the most, given what it uses now. */
+  const withGasFor = async (at: number, used: number): Promise<T> => {
+    const leg = transaction.legs[at];
+    let [lacks, suffices] = [leg?.call.length ?? 0, mostBytes(transaction.legs, at)];
+    if (!leg || !paddable(leg) || !isCall(leg) || suffices <= lacks) return transaction;
+    const gasWith = async (size: number) => gasOf((await client.dryRun(withSize(at, size), limits)).outputs[at]);
+    const want = await gasWith(suffices);
+    if (want === 0 || want === used) return transaction;
+    while (suffices - lacks > closeEnough) {
+      const size = (lacks + suffices) >> 1;
+      if ((await gasWith(size)) === want) suffices = size;
+      else lacks = size;
+    }
+    return withSize(at, suffices);
+  };
+  for (let runs = 0, sized = 0; runs < maxDryRuns; runs++) {
     const { outcome, outputs } = await client.dryRun(transaction, limits);
-    if (outcome.status === "applied") {
+    let next = transaction;
+    if (outcome.status !== "applied" && outcome.code === "padding") {
+      next = withSize(outcome.leg, Number(/^the call needs (\d{1,6}) bytes$/.exec(outcome.reason)?.[1] ?? 0));
+    } else {
+      for (; next === transaction && sized <= outputs.length; sized++) next = await withGasFor(sized, gasOf(outputs[sized]));
+    }
+    if (next === transaction && outcome.status === "applied") {
       const roomy = grown(transaction, (i) => (outputs[i] ? comfortableSize(outputs[i]) : 0));
       return roomy !== transaction && (await client.dryRun(roomy, limits)).outcome.status === "applied" ? roomy : transaction;
     }
-    const needed = outcome.code === "padding" ? Number(/^the call needs (\d{1,6}) bytes$/.exec(outcome.reason)?.[1] ?? 0) : 0;
-    const next = grown(transaction, (i) => (i === outcome.leg ? needed : 0));
     if (next === transaction) break;
     transaction = next;
   }

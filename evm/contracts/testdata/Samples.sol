@@ -62,6 +62,20 @@ contract Desk {
         while (start - gasleft() < gas) {}
     }
 
+    /// These two return whether they had the gas to do their work. They do not fail without it.
+    function tryBurn(uint256 gas) external view returns (bool) {
+        try this.burn(gas) { return true; } catch { return false; }
+    }
+
+    function burnIfAble(uint256 gas) external view returns (bool able) {
+        if (able = gasleft() > gas) this.burn(1000);
+    }
+
+    function demand(uint256 gas) external view returns (bool) {
+        require(gasleft() > gas, "too little gas");
+        return true;
+    }
+
     function recover(uint256 times) external pure returns (address last) {
         for (uint256 i; i < times; i++) last = ecrecover(0, 0, 0, 0);
     }

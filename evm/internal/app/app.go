@@ -15,7 +15,7 @@ import (
 
 // App is an instance. Gas bounds the work of its legs, so the kit's meter is off.
 var App = appkit.App{
-	Name: "evm", Version: "1", KitRules: 1, PolicyRules: 1, Meter: math.MaxUint64, Context: true, Ahead: recoverAhead,
+	Name: "evm", Version: "2", Rules: 2, KitRules: 1, SecondKitRules: 2, PolicyRules: 1, Meter: math.MaxUint64, Context: true, Ahead: recoverAhead,
 	Genesis: writeGenesis,
 	Room:    func(uint64) uint64 { return room },
 	Run:     run,

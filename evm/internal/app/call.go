@@ -54,10 +54,18 @@ func call(leg *appkit.Leg) error {
 
 	offerPurse(j, leg, target, context.Sources())
 	result, err := head.Apply(j, m, actorOf(leg), budget.gas)
+	var exchange exchange
+	if leg.Rules >= 2 && leg.Method == "withdraw" && err == nil && result.Failed() {
+		if exchange = exchangeCoins(leg, head, args[0].Data); exchange.gas > 0 {
+			j.Reset()
+			offerPurse(j, leg, target, context.Sources())
+			result, err = head.Apply(j, m, actorOf(leg), budget.gas)
+		}
+	}
 	if err := budget.judge(m, result, err, request.Signer != nil); err != nil {
 		return err
 	}
-	run := machine.Run{Gas: result.UsedGas, Succeeded: true, From: m.From, Nonce: m.Nonce, Logs: machine.PackLogs(j.Logs())}
+	run := machine.Run{Gas: exchange.gas + result.UsedGas, Succeeded: true, From: m.From, Nonce: m.Nonce, Logs: machine.PackLogs(append(exchange.logs, j.Logs()...))}
 	values := format.Values{format.Bytes(target[:])}
 	if m.To != nil {
 		values = valuesOf(result.ReturnData)

@@ -49,7 +49,8 @@ func send(leg *appkit.Leg) error {
 	if len(raws) == 0 {
 		return machine.Malformed("send")
 	}
-	if c, _ := leg.Context(); len(c.Legs) > 1 {
+	// Before charter format 4 a leg cannot see its bundle, and only a single knows that it has none.
+	if c, known := leg.Context(); len(c.Legs) > 1 || !known && leg.Rules >= 2 {
 		return appkit.Reject(appkit.CodeMalformed, "send cannot be part of a bundle, since anyone could take its transactions out: use eth_signed")
 	}
 	e := envelope{leg: leg, journal: state.NewJournal(state.Of(leg)), coinbase: actorOf(leg), gas: evm.Allowance(len(leg.Call()))}
@@ -122,6 +123,9 @@ func (e *envelope) run(raw []byte) machine.Skip {
 	j := e.journal
 	j.Reset()
 	next := j.GetNonce(m.From)
+	if e.leg.Rules >= 2 {
+		m = waiveFee(j, m)
+	}
 	result, err := e.machine.Apply(m, available)
 	switch {
 	case errors.Is(err, core.ErrNonceTooLow):

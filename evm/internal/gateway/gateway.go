@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/client/evm"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/wait"
@@ -58,13 +59,14 @@ type nodes interface {
 // A Gateway is an instance as Ethereum's tools see it.
 type Gateway struct {
 	Config
-	nodes   nodes
-	network format.Hash // of its genesis
-	index   *index
-	chain   uint64
-	reads   *lru.Cache[readKey, []byte]
-	work    chan struct{} // has a token for each call that runs or searches
-	wake    chan struct{} // the pool may have an envelope
+	nodes    nodes
+	network  format.Hash // of its genesis
+	index    *index
+	chain    uint64
+	coinless bool // the config has neither a coin nor balances
+	reads    *lru.Cache[readKey, []byte]
+	work     chan struct{} // has a token for each call that runs or searches
+	wake     chan struct{} // the pool may have an envelope
 
 	asked         atomic.Int64 // when a client last asked for the latest block, in Unix milliseconds
 	subscriptions atomic.Int64
@@ -157,6 +159,10 @@ func (g *Gateway) open(ctx context.Context) (format.Height, error) {
 			return 0, err
 		}
 		stored = &progress{Identity: identity, Chain: head.Chain}
+	}
+	if part, ok := g.nodes.Network().Part(g.Instance); ok {
+		config, err := evm.ParseConfig(g.nodes.Network().Applications[part])
+		g.coinless = err == nil && config.Coin == "" && len(config.Balances) == 0
 	}
 	g.chain, g.tip.progress = stored.Chain, *stored
 	g.tip.block, err = g.index.block(stored.Latest)

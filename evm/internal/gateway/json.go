@@ -64,6 +64,9 @@ func (g *Gateway) showReceipt(t *included, b *block, index uint64) (object, erro
 		"logs": logs, "logsBloom": types.CreateBloom(&types.Receipt{Logs: logs}),
 		"megablockTransaction": t.Envelope.String(), "megablockHeight": quantity(b.Height),
 	}
+	if g.coinless {
+		o["effectiveGasPrice"] = quantity(0)
+	}
 	if t.Run.Succeeded {
 		o["status"] = quantity(1)
 	}

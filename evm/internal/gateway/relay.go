@@ -136,14 +136,18 @@ func (g *Gateway) checkSender(ctx context.Context, w *waiting) (uint64, error) {
 	nonce, err := g.index.nonceOf(w.From)
 	var next uint64
 	var known bool
+	cost := w.Tx.Cost()
+	if g.coinless { // From rules 2 on, the instance charges no tip then.
+		cost = w.Tx.Value()
+	}
 	g.withPool(func(p *pool) { next, known = p.nextNonce(w.From, nonce), nonce > 0 || g.tip.First == 0 })
-	if err != nil || known && w.Tx.Nonce() <= next && w.Tx.Cost().Sign() == 0 {
+	if err != nil || known && w.Tx.Nonce() <= next && cost.Sign() == 0 {
 		return nonce, err
 	}
 	return inView(ctx, g, nil, func(v *view) (uint64, error) {
 		account := v.Account(w.From)
-		if balance := new(uint256.Int).SetBytes(account.Balance); balance.CmpBig(w.Tx.Cost()) < 0 {
-			return 0, fmt.Errorf("%w: balance %s, tx cost %s", core.ErrInsufficientFunds, balance, w.Tx.Cost())
+		if balance := new(uint256.Int).SetBytes(account.Balance); balance.CmpBig(cost) < 0 {
+			return 0, fmt.Errorf("%w: balance %s, tx cost %s", core.ErrInsufficientFunds, balance, cost)
 		}
 		return max(nonce, account.Nonce), nil
 	})
