@@ -55,3 +55,23 @@ func TestOneFrozenHolderDoesNotStopAnAgenda(t *testing.T) {
 		t.Errorf("the code is %q under the earlier rules, and then %q, and the step takes the holder for barred: %v", before, after, barred)
 	}
 }
+
+func TestAFullStateTakesARecordOfAddedNumbersAlone(t *testing.T) {
+	options := tallyOptions()
+	options.Genesis.Applications[0].MaxGrowth = anchorBytes
+	h := noError(Open(App{Name: "tally", Rules: 2, SecondKitRules: 2, Run: Methods{"set": Method(func(leg *Leg, balance uint64) error {
+		purses.Set(leg, 1, purse{balance, 1})
+		return nil
+	})}.Run}, options))
+	t.Cleanup(func() { _ = h.Close() })
+	for _, c := range []struct {
+		rules, balance uint64
+		code           string
+	}{{1, 0, CodeFull}, {2, 0, ""}, {2, 1, CodeFull}} {
+		items := []protocol.Item{{Legs: []protocol.Leg{{Call: format.EncodeCall("set", format.Uint(c.balance))}}}}
+		request := protocol.ExecuteRequest{Parent: noError(h.Info(t.Context())).Version, Rules: c.rules, Items: items}
+		if code := noError(h.Execute(t.Context(), request)).Results[0].Code; code != c.code {
+			t.Errorf("%+v: the code is %q", c, code)
+		}
+	}
+}

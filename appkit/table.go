@@ -50,8 +50,8 @@ type state struct {
 	added   int    // how many numbers with the tag since the records that were set have
 	survey  survey // nil, unless the call is only to learn of types
 
-	secondKit bool      // see [App.SecondKitRules]
-	excused   trie.Size // what the leg's writes have added only because of numbers with the tag since
+	excuses bool      // the rules excuse added numbers, and the leg is near enough to a bound for that to matter
+	excused trie.Size // what the leg's writes have added only because of numbers with the tag since
 }
 
 func (s *state) reader() *state { return s }
@@ -139,7 +139,7 @@ func (t *Table[K, R]) Set(w Writer, key K, record R) {
 	keyBytes := len(s.scratch)
 	s.scratch = t.record.append(s.scratch, &record)
 	added := len(t.record.written(&record)) - len(t.record.under(0))
-	if s.added += added; added > 0 && s.secondKit {
+	if s.added += added; added > 0 && s.excuses {
 		t.excuseAdded(s, s.scratch[:keyBytes], &record)
 	}
 	s.put(s.scratch[:keyBytes], s.scratch[keyBytes:])

@@ -1,6 +1,7 @@
 package apps_test
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,8 +11,10 @@ import (
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/apps/internal/rule"
 	"tidewater.example/megablock/apps/ledger"
+	"tidewater.example/megablock/apps/notary"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
@@ -137,6 +140,19 @@ func TestATillThatOpenedEmptyPaysNoTipsUnlessItsConfigSaysSo(t *testing.T) {
 		})
 	}, `bob: ledger withdraw USD 5000; loyalty sponsor all
 		dave: loyalty visit 0 1000; ledger deposit @dave USD all => applied | limit at 0`)
+}
+
+// The council may install an application under rules 1.
+func TestATillThatOpensEmptyUnderFormat5PaysNoTipsUnderAnyRules(t *testing.T) {
+	for version, want := range map[uint64]bool{genesis.Format4: false, genesis.Format5: true} {
+		g := &genesis.Genesis{Format: version, Network: "test", Time: appkittest.Start, Applications: []genesis.Application{{Name: notary.App.Name}}}
+		g.BlockInterval.Duration = genesis.DefaultBlockInterval
+		host := must.Get(appkit.Open(notary.App, appkit.Options{Genesis: g, Accounts: []format.Address{{1}}}))
+		bound := must.Get(host.Query(t.Context(), protocol.QueryRequest{Key: format.EncodeCall("max_tip", format.Text("USD"))})).Value
+		if must.Get(0, host.Close()); bytes.Equal(bound, format.Uint(0).Append(nil)) != want {
+			t.Errorf("under format %d its bound on tips is %x", version, bound)
+		}
+	}
 }
 
 func TestAFrozenPayerCannotReleaseItsMoney(t *testing.T) {

@@ -25,6 +25,9 @@ func motionNotes(old, next *genesis.Charter, motion []format.Leg) (notes []strin
 		}
 	}
 	for _, added := range next.Applications[len(old.Applications):] {
+		if app, builtIn := apps.Lookup(added.Name); builtIn && added.Rules < app.Rules {
+			notes = append(notes, fmt.Sprintf("rules %d of %s have bugs that can lose money: install it with rules %d", added.Rules, added.Name, app.Rules))
+		}
 		if added.Schema == (format.Hash{}) && !added.SinglesOnly {
 			notes = append(notes, fmt.Sprintf("the charter will have no schema of %s, so no statement can prove the decimals of its assets: "+
 				"add 'application %[1]s schema %s'", added.Name, schemaHint(added)))

@@ -67,5 +67,8 @@ func TestAReviewOfAnInstallAsksForItsSchema(t *testing.T) {
 		if next.Applications[0].Schema[0] = 1; motionNotes(old, next, nil) != nil {
 			t.Error("it advises what the motion does already")
 		}
+		if next.Applications[0].Rules = 1; (motionNotes(old, next, nil) != nil) != (name == "ledger") {
+			t.Errorf("under rules 1 of %s the notes are %q", name, motionNotes(old, next, nil))
+		}
 	}
 }
