@@ -26,7 +26,7 @@ func TestNoClientSendsTimesThatFormat2CannotKeep(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	}
-	ts.Concludes(t, "^Malformed: one leg cannot be held", n.Genesis, 0, ts.Question{"send", signed.Bytes})
+	ts.Concludes(t, "^Unsettled: .*Malformed: one leg cannot be held", n.Genesis, 0, ts.Question{"send", signed.Bytes})
 	if n.Offered() > 0 {
 		t.Error("it was sent")
 	}
