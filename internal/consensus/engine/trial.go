@@ -15,17 +15,24 @@ import (
 	"tidewater.example/megablock/internal/consensus/tendermint"
 )
 
+// verdictLife is for how long a block that the Chain has accepted may be prevoted, unless it has a polka. After that the Chain
+// is asked again, since a halt may have taken the block's payments past their deadlines.
+const verdictLife = 5 * time.Second
+
 // A trial is the checking of one block for one round: first by the engine, and then by the Chain.
 type trial struct {
-	*job    // nil if the Chain was not asked
-	block   *heldBlock
-	turn    wire.Turn
-	polka   bool // the block was known to have one
-	ahead   bool // of the open height
-	count   *count
-	passed  bool // the job's result
-	verdict tendermint.Verdict
+	*job     // nil if the Chain was not asked
+	block    *heldBlock
+	turn     wire.Turn
+	polka    bool // the block was known to have one
+	ahead    bool // of the open height
+	count    *count
+	passed   bool // the job's result
+	verdict  tendermint.Verdict
+	accepted time.Time // when the Chain did, perhaps in an earlier round; zero if it has not
 }
+
+func (t *trial) isStale() bool { return !t.polka && time.Since(t.accepted) > verdictLife }
 
 // try puts a block on trial in the flight at some depth, and follows it to the next. It does nothing while the key may not vote there.
 func (s *session) try(depth int, block *heldBlock) {
@@ -64,7 +71,7 @@ func (s *session) try(depth int, block *heldBlock) {
 	if depth+1 == len(s.flights) {
 		s.extend(above, s.slotAbove(f, turn, above.builder))
 	}
-	if f.accepted[above.digest] {
+	if t.accepted = f.accepted[above.digest]; !t.accepted.IsZero() && !t.isStale() {
 		t.verdict = tendermint.Accepted
 		return
 	}
@@ -128,7 +135,8 @@ func (s *session) collectVerdicts() {
 			continue
 		}
 		if t.verdict = tendermint.Refused; t.passed {
-			t.verdict, f.accepted[format.Sum(t.block.Txs[0])] = tendermint.Accepted, true
+			t.verdict, t.accepted = tendermint.Accepted, *t.ended.Load()
+			f.accepted[format.Sum(t.block.Txs[0])] = t.accepted
 		}
 		if t.passed || !t.ahead {
 			s.noteLag(t)
@@ -157,6 +165,9 @@ func (s *session) verdict(block signer.Block) tendermint.Verdict {
 	}
 	// A refusal may only mean that the height below was undecided. And a polka may stand in for results that were late.
 	if t.verdict == tendermint.Refused && (t.ahead && t.wasPremature(f.opened) || !t.polka && s.isWary() && s.state.Step == tendermint.Prevoted) {
+		return tendermint.Pending
+	}
+	if toPrevote := s.state.Step < tendermint.Prevoted && (s.turn.Round > 0 || !f.prevoted); toPrevote && f.isAccepted() && t.isStale() {
 		return tendermint.Pending
 	}
 	return t.verdict
