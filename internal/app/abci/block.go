@@ -23,6 +23,8 @@ type block struct {
 	// Both are missing from a block that did not come from this node.
 	segment format.Hash
 	results []protocol.Result
+	// rejected holds the digests of the Cosmos transactions that it has ended, one after another. Only a block that has just run has them.
+	rejected []byte
 }
 
 func (b *block) root() format.Hash { return rootOf(b.appHash) }

@@ -61,12 +61,15 @@ func (t *Terms) limitAt(height format.Height, first uint64) uint64 {
 	return first - min(first, growth) + tenant.MaxGrowth
 }
 
-// limit sets the bounds on growth. Until then an item's LegGrowth is what its transaction has bought.
+// limit sets the format, and the bounds on growth. Until then an item's LegGrowth is what its transaction has bought.
 func (t *Terms) limit(request *ExecuteRequest) {
 	if t == nil {
 		return
 	}
 	tenant := t.at(request.Height)
+	if number := t.Book.At(request.Height).Format; tenant.SinglesOnly && number >= genesis.Format5 {
+		request.Format = number
+	}
 	if request.Rules > 0 {
 		request.MaxGrowth = tenant.MaxGrowth
 	}

@@ -71,3 +71,19 @@ func TestOnlyFormat3TellsWhatGrowthIsFree(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASinglesOnlyApplicationIsToldTheFormatAndOnlyFrom5(t *testing.T) {
+	for version, want := range map[uint64]uint64{genesis.Format4: 0, genesis.Format5: genesis.Format5} {
+		terms := amendedTerms()
+		c := terms.Book.Newest().Clone()
+		c.Previous, c.Start, c.Format, c.Applications[1].SinglesOnly = terms.Book.HashOf(c), 400, version, true
+		must.Do(terms.Book.Add(c))
+		before, from, other := ExecuteRequest{Height: 399}, ExecuteRequest{Height: 400}, ExecuteRequest{Height: 400}
+		terms.limit(&before)
+		terms.limit(&from)
+		(&Terms{Book: terms.Book}).limit(&other)
+		if before.Format != 0 || from.Format != want || other.Format != 0 {
+			t.Errorf("format %d is told as %d, before its height as %d, and to another application as %d", version, from.Format, before.Format, other.Format)
+		}
+	}
+}

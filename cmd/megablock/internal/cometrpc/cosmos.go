@@ -5,18 +5,13 @@ import (
 	"strings"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/abci/cosmos"
 )
 
-// What the gateway knows of the Cosmos SDK. The fields are those of cosmos.tx.v1beta1.
+// What the gateway knows of the Cosmos SDK.
 const (
-	bodyField, authInfoField           = 1, 2 // of TxRaw
-	timeoutHeightField, unorderedField = 3, 4 // of TxBody
-	signerInfosField                   = 1    // of AuthInfo
-	publicKeyField, sequenceField      = 1, 3 // of SignerInfo
-
 	simulatePath      = "/app/simulate"
 	sdkCodespace      = "sdk"
 	codeNoFunds       = 5
@@ -54,26 +49,11 @@ type terms struct {
 }
 
 func termsOf(tx []byte) terms {
-	bodies, authInfos := messagesIn(tx, bodyField), messagesIn(tx, authInfoField)
-	if len(bodies) == 0 || len(authInfos) == 0 {
+	t, ok := cosmos.Parse(tx)
+	if !ok {
 		return terms{}
 	}
-	// Of a field that is given twice, protobuf takes the last.
-	signerInfos := messagesIn(authInfos[len(authInfos)-1], signerInfosField)
-	if len(signerInfos) == 0 {
-		return terms{}
-	}
-	t := terms{isCosmos: true, sequence: numberIn(signerInfos[0], sequenceField), lastHeight: format.Height(numberIn(bodies[len(bodies)-1], timeoutHeightField))}
-	t.unordered = numberIn(bodies[len(bodies)-1], unorderedField) != 0
-	for _, info := range signerInfos {
-		keys := messagesIn(info, publicKeyField)
-		if len(keys) != 1 {
-			t.signers = nil
-			break
-		}
-		t.signers = append(t.signers, string(keys[0]))
-	}
-	return t
+	return terms{isCosmos: true, signers: t.Signers(), sequence: t.Sequence(), lastHeight: t.Timeout(), unordered: t.IsUnordered()}
 }
 
 // mayShareSigner reports whether two transactions must keep their order.
@@ -85,34 +65,4 @@ func (t terms) mayShareSigner(other terms) bool {
 // precedes reports whether the other transaction is known to need this one first.
 func (t terms) precedes(other terms) bool {
 	return !t.unordered && t.signers != nil && other.signers != nil && t.signers[0] == other.signers[0] && t.sequence < other.sequence
-}
-
-// fieldsIn returns the encoded values of one field, or none if the message is malformed.
-func fieldsIn(message []byte, number protowire.Number, kind protowire.Type) (values [][]byte) {
-	for len(message) > 0 {
-		n, k, size := protowire.ConsumeField(message)
-		if size < 0 {
-			return nil
-		}
-		if _, _, tag := protowire.ConsumeTag(message); n == number && k == kind {
-			values = append(values, message[tag:size])
-		}
-		message = message[size:]
-	}
-	return values
-}
-
-func messagesIn(message []byte, number protowire.Number) [][]byte {
-	values := fieldsIn(message, number, protowire.BytesType)
-	for i := range values {
-		values[i], _ = protowire.ConsumeBytes(values[i])
-	}
-	return values
-}
-
-func numberIn(message []byte, number protowire.Number) (n uint64) {
-	for _, value := range fieldsIn(message, number, protowire.VarintType) {
-		n, _ = protowire.ConsumeVarint(value)
-	}
-	return n
 }

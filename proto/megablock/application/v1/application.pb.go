@@ -428,7 +428,10 @@ type ExecuteRequest struct {
 	FreeGrowth *uint64 `protobuf:"varint,12,opt,name=free_growth,json=freeGrowth,proto3,oneof" json:"free_growth,omitempty"`
 	// If InfoResponse.flat is set, a segment's singles come here in place of items, as
 	// docs/reference/application-protocol.md says. There is then no budget or trace.
-	Singles       []byte `protobuf:"bytes,13,opt,name=singles,proto3" json:"singles,omitempty"`
+	Singles []byte `protobuf:"bytes,13,opt,name=singles,proto3" json:"singles,omitempty"`
+	// The format of the charter at that height. It is set only for a singles_only
+	// application, from format 5 on. The ABCI adapter's own rules go by it.
+	Format        uint64 `protobuf:"varint,14,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +555,13 @@ func (x *ExecuteRequest) GetSingles() []byte {
 		return x.Singles
 	}
 	return nil
+}
+
+func (x *ExecuteRequest) GetFormat() uint64 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 // An Item is one transaction's legs in this application. They run in order, up to
@@ -2509,7 +2519,7 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\x0fDescribeRequest\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\x04R\x05rules\"*\n" +
 	"\x10DescribeResponse\x12\x16\n" +
-	"\x06schema\x18\x01 \x01(\tR\x06schema\"\x9a\x03\n" +
+	"\x06schema\x18\x01 \x01(\tR\x06schema\"\xb2\x03\n" +
 	"\x0eExecuteRequest\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06rewind\x18\x02 \x01(\rR\x06rewind\x12\x16\n" +
@@ -2526,7 +2536,8 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"max_growth\x18\v \x01(\x04R\tmaxGrowth\x12$\n" +
 	"\vfree_growth\x18\f \x01(\x04H\x00R\n" +
 	"freeGrowth\x88\x01\x01\x12\x18\n" +
-	"\asingles\x18\r \x01(\fR\asinglesB\x0e\n" +
+	"\asingles\x18\r \x01(\fR\asingles\x12\x16\n" +
+	"\x06format\x18\x0e \x01(\x04R\x06formatB\x0e\n" +
 	"\f_free_growth\"\xb0\x01\n" +
 	"\x04Item\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\fR\x06sender\x121\n" +
