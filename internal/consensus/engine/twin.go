@@ -14,11 +14,20 @@ import (
 // To recover at that height, as after a reboot, would have both vote there. So the record counts as lost,
 // as it would once the other's first vote had arrived, and the key signs again only above a fence of its own.
 
-// maxOustings is how often a run may lose its key to another machine. It takes the key back once, since the other may
-// have stopped meanwhile. If that takes it again, both are running, and one must give way or they would take turns for ever.
-const maxOustings = 2
+const (
+	// maxOustings is how often a run may lose its key to another machine. It takes the key back once, since the other may
+	// have stopped meanwhile. If that takes it again, both are running, and one must give way or they would take turns for ever.
+	maxOustings = 2
+	// twinAbsence is for how many heights the other must then have shown no signature, before this one asks for the key again.
+	twinAbsence = 64
+)
 
-const whyOusted = "another machine keeps taking the key over, so this one stays silent: stop one of the two, and restart this one if it is to vote"
+const whyOusted = "another machine keeps taking the key over, so this one stays silent for as long as that votes: stop one of the two"
+
+// givesWay reports whether a lost record is to be left so.
+func (v *voter) givesWay(record *signer.Record) bool {
+	return record.Lost && v.oustings.Load() >= maxOustings && v.engine.Newest() <= record.Witnessed.Height+twinAbsence
+}
 
 // heedTwin takes a fence that the memo does not know.
 func (v *voter) heedTwin(fence certificate.Fence) {

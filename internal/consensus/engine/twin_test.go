@@ -71,6 +71,28 @@ func TestTwinsDoNotTakeAKeyFromEachOtherForEver(t *testing.T) {
 	})
 }
 
+func TestTheMachineThatGaveWayVotesOnceItsTwinHasStopped(t *testing.T) {
+	t.Parallel()
+	inFencedArena(t, movedKey, func(t *testing.T, a *arena, s *seat) {
+		var twins format.Height
+		signs := func() bool { return s.Status().LastSigned > twins }
+		if twins = a.fenceTwin(); !a.within(time.Minute, signs) {
+			t.Fatal(s.Status().Reason)
+		}
+		twins = a.fenceTwin()
+		for height := twins + 1; height < twins+2*twinAbsence; height += twinAbsence / 2 {
+			c := must.Get(s.Await(t.Context(), height))
+			s.voter.witnessCertificate(&certificate.Certificate{Height: c.Height, Signers: []int{movedKey}})
+		}
+		if signs() || s.newestFences().Of(movedKey).Height != twins {
+			t.Error("it has taken the key back while its twin voted")
+		}
+		if !a.within(time.Minute, signs) {
+			t.Errorf("a minute after its twin's last vote it says %q", s.Status().Reason)
+		}
+	})
+}
+
 // greetAsTwin leaves the peers the stint of another machine that has just started with the moved key.
 func (a *arena) greetAsTwin() {
 	s := wire.Stint{Number: stintAfter(a.seats[movedKey].voter.stint.get().Number, time.Now()).Number}
