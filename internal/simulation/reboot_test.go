@@ -38,9 +38,17 @@ func (w *world) attendReboots() {
 // isAsAfterAReboot reports whether a key has yet to vote after a reboot, or has recovered and still owes its fence.
 func (n *node) isAsAfterAReboot() bool { return n.rebooted || n.owesFence }
 
+// awaited returns whom a node's status names. A status waits for locks, so the node may have been restarted since the last.
+func (n *node) awaited() []string {
+	if !n.running() {
+		return nil
+	}
+	return n.life.engine.Status().Awaited
+}
+
 // awaitsTheFaulty reports whether a node waits for faulty validators that would be a quorum together with half of the power.
 func (n *node) awaitsTheFaulty() bool {
-	awaited := n.life.engine.Status().Awaited
+	awaited := n.awaited()
 	return n.couldHideAQuorum(n.world.power(func(other *node) bool {
 		return other.power > 0 && other.isOut() && slices.Contains(awaited, n.rosterAt(forever)[other.peer].Name)
 	}))
@@ -49,7 +57,7 @@ func (n *node) awaitsTheFaulty() bool {
 // isAQuorumThatAwaitsTheFaulty reports whether a key that needs no other's vote waits for peers, and only for faulty ones.
 // If every peer has lost its record, none can ever answer it.
 func (n *node) isAQuorumThatAwaitsTheFaulty() bool {
-	awaited := n.life.engine.Status().Awaited
+	awaited := n.awaited()
 	remembers := func(other *node) bool { return other != n && other.power > 0 && !other.forgetful }
 	return awaited != nil && n.isQuorum(n.auditor.decided+2, func(other *node) bool { return other == n }) &&
 		(!slices.ContainsFunc(n.validators(), remembers) || !slices.ContainsFunc(n.validators(), func(other *node) bool {
