@@ -10,6 +10,7 @@ import (
 	"github.com/cometbft/cometbft/privval"
 
 	. "tidewater.example/megablock/e2e/harness"
+	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/testnet"
 )
 
@@ -48,4 +49,19 @@ func TestRemoteSigners(t *testing.T) {
 	Kill(n.Nodes...) // wherever their requests have got to
 	Start(n.Nodes...)
 	pay()
+}
+
+func TestASignersPortThatOthersCanReachNeedsHosts(t *testing.T) {
+	v := NewNetworkOf(t, BuiltIn("ledger"), 1).Nodes[0]
+	address, err := testnet.FreeAddresses(1)
+	Check(t, err)
+	_, port, _ := strings.Cut(address[0], ":")
+	startSigner := v.MoveKeyAway("tcp://0.0.0.0:"+port, privval.DialTCPFn(address[0], Patience, ed25519.GenPrivKey()))
+	if _, said, err := Try(t, "start", "--home", string(v.Home)); err == nil || !strings.Contains(said, "signer.hosts") {
+		t.Errorf("without hosts the node says %q", said)
+	}
+	v.Configure(func(c *config.Config) { c.Signer.Hosts = []string{"127.0.0.0/8"} })
+	Start(v)
+	startSigner()
+	AwaitReady(v)
 }

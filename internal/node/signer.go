@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -54,6 +55,10 @@ func (n *node) openKey() (_ crypto.Signer, err error) {
 	return key.Key, nil
 }
 
+// Until its handshake ends a signer looks like any stranger, so only its address can keep a flood from taking its place.
+var errSignerHosts = errors.New("signer.listen can be reached from other machines, and a flood there could keep the signer out: " +
+	`list the addresses that it dials from in config.toml, as in signer.hosts = ["10.0.0.6"]`)
+
 func (n *node) serveSigner(keys [2]format.Address) (*remoteKey, error) {
 	c := n.config.Signer
 	hosts, err := c.Networks()
@@ -68,6 +73,9 @@ func (n *node) serveSigner(keys [2]format.Address) (*remoteKey, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if tcp, ok := port.Addr().(*net.TCPAddr); ok && !tcp.IP.IsLoopback() && len(hosts) == 0 {
+		return nil, errors.Join(errSignerHosts, port.Close())
 	}
 	key := privval.New(privval.Config{
 		Genesis: n.genesis, ConsensusKey: n.validator.ConsensusKey, Identity: n.nodeKey, Peers: c.Identities(), Hosts: hosts,

@@ -203,7 +203,7 @@ type Signer struct {
 	Listen string `toml:"listen" comment:"For a remote signer, such as tmkms or Horcrux, in place of keys/consensus.key: tcp://HOST:PORT or unix://PATH. Empty means none."`
 	// Key and Keys, if any is set, are the only identities accepted from a signer over TCP, and Hosts the only
 	// addresses, for a signer whose identity changes. Without one of them a stranger at the port can prolong
-	// a recovery, so set one if others can reach it. Only the operator knows them.
+	// a recovery, so Hosts must be set unless the port is on loopback. Only the operator knows them.
 	// See journal/bugs/consensus/remote-signer-kept-out.md.
 	Key   format.Address   `toml:"key,omitzero"`
 	Keys  []format.Address `toml:"keys,omitempty"`
