@@ -35,6 +35,7 @@ type inForce struct {
 	unlisted    bool // see [terms]
 	certificate *tls.Certificate
 	pass        *pass.Pass
+	continuity  uint64 // of the engine that has closed
 }
 
 // note records a change of what is in force.

@@ -119,10 +119,21 @@ func (v *voter) hearStints(shown []wire.Stint) (voided bool) {
 // voidMemo begins a stint above another machine's. The lock of [ownStint] is held.
 func (v *voter) voidMemo(other uint64) {
 	e, o := v.engine, &v.stint
+	v.continues.Store(false)
 	e.greeting.beginAnew()
 	o.stint = stintAfter(max(other, o.Number), e.clock.wall())
 	e.log.Warn("the key has been started on another machine, or the clock has gone back, so this start counts as a reboot")
 	v.wake.Ring()
+}
+
+// Continuity follows [Engine.Run]. It returns the stint in which this engine had found the chain and had its memo, or zero.
+// An engine that the same process opens next in that stint cannot be failing back, so it does not count as starting.
+func (e *Engine) Continuity() uint64 {
+	_, current := e.greeting.result()
+	if v := e.voter; v != nil && (current && v.secured.Load() && v.stint.get() == v.notedStint || v.continues.Load()) {
+		return v.stint.get().Number
+	}
+	return 0
 }
 
 // awaitedByQuorumKey names the validators for which a key that is a quorum by itself waits, although it needs no votes of theirs:
@@ -131,7 +142,7 @@ func (v *voter) voidMemo(other uint64) {
 // would fork the chain alone. Its operator can, whose recovery hears all that are not gone.
 func (e *Engine) awaitedByQuorumKey() []string {
 	v := e.voter
-	if v == nil || v.began.IsUnused() || v.began.Recovering && !v.began.Unattended {
+	if v == nil || v.began.IsUnused() || v.continues.Load() || v.began.Recovering && !v.began.Unattended {
 		return nil
 	}
 	g := e.greeting

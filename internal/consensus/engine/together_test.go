@@ -203,3 +203,42 @@ func TestOnlyARestartOfSeveralBesideAnAbsentValidatorWaits(t *testing.T) {
 		}
 	})
 }
+
+// That is what an amendment can have all nodes do at one height.
+func TestEnginesThatReopenInTheirProcessesWaitForNoSilentValidator(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		powers  []int64
+		running []int
+	}{
+		"three of four":          {[]int64{1, 1, 1, 1}, []int{0, 1, 2}},
+		"a key that is a quorum": {[]int64{70, 10, 10, 10}, []int{0, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inArena(t, 0, c.powers, func(t *testing.T, a *arena) {
+				a.useFormat(genesis.Format4)
+				a.start(0, 1, 2, 3)
+				must.Get(a.seats[0].Await(t.Context(), 5))
+				a.setCut(func(from, _ int) bool { return from >= len(c.running) })
+				reopen := func() {
+					a.stop(c.running...)
+					for _, i := range c.running {
+						a.seats[i].continues = a.seats[i].Continuity()
+					}
+					a.start(c.running...)
+				}
+				votes := func() bool { return a.seats[0].Status().Voting }
+				reopen()
+				if reopen(); !a.within(250*time.Millisecond, votes) || !a.advancesWithin(witnessPatience) {
+					t.Fatalf("it says %q", a.seats[0].Status().Reason)
+				}
+				a.stop(c.running...)
+				a.start(c.running...)
+				time.Sleep(time.Second)
+				if reopen(); a.within(2*stoppedPatience, votes) {
+					t.Error("a reopening has ended the wait of a restart")
+				}
+			})
+		})
+	}
+}
