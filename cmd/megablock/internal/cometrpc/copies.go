@@ -44,7 +44,7 @@ func (g *gateway) fate(ctx context.Context, d *delivery, isLookup bool) (*result
 	case err != nil:
 		return nil, fmt.Errorf("the fate of %X is %w, since the search for a copy that has applied is not done (%w): ask again. Its own %s", d.hash, errUnknown, err, d.result.TxResult.Log)
 	case d.result.Height == 0:
-	case d.isCosmos && !d.copies.fresh.Load() && (isLookup || d.mayBeSpent()):
+	case !d.copies.fresh.Load() && (isLookup || d.mayBeSpent()):
 		return nil, fmt.Errorf("the fate of %X is %w, since the same bytes may have applied before %s", d.hash, errUnknown, d.result.TxResult.Log)
 	}
 	return d.result, nil
@@ -52,7 +52,7 @@ func (g *gateway) fate(ctx context.Context, d *delivery, isLookup bool) (*result
 
 // mayBeSpent reports whether a rejection may be the application's guard against bytes that have applied.
 func (d *delivery) mayBeSpent() bool {
-	return d.unordered || d.screened || d.result.TxResult.Code == codeWrongSequence && !d.foreseen
+	return !d.isCosmos || d.unordered || d.screened || d.result.TxResult.Code == codeWrongSequence && !d.foreseen
 }
 
 // seekCopy reads the application's history up to the newest height, from where the last call has left off.

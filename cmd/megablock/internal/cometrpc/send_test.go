@@ -516,3 +516,15 @@ func TestScreenedBytesThatMayHaveAppliedAreNotCalledFailed(t *testing.T) {
 		c.broadcast(tx, "is unknown")
 	})
 }
+
+// The application guards against replays by a nonce of its own, and the gateway has been restarted since the bytes applied.
+func TestBytesOfAnotherKindThatMayHaveAppliedAreNotCalledFailed(t *testing.T) {
+	onChain(t, func(c *chain) {
+		tx := types.Tx("0:100")
+		c.broadcast(tx, "code 0")
+		time.Sleep(time.Second)
+		c.gateway = Handler(c.t.Context(), Config{Network: c, Application: "cosmos", Wrap: c.wrap, Timeout: patience})
+		c.broadcast(tx, "may have applied before")
+		c.lookUp(tx, "may have applied before")
+	})
+}
