@@ -169,6 +169,22 @@ func TestALapseOfABCIBytesIsNoNever(t *testing.T) {
 	}
 }
 
+func TestAKeyOrARevocationIsNoNeverForABCIBytes(t *testing.T) {
+	s := &session{genesis: &genesis.Genesis{Applications: []genesis.Application{{Name: "kv", SinglesOnly: true}, {Name: "notes"}}}}
+	unpaid := &client.PaymentFate{State: client.NotPaid}
+	revoked := receiptView{outcomeView: viewOutcome(format.Reject(0, format.CodeUntimely, ""))}
+	for application, want := range map[string]int{"kv": 3, "notes": 1} {
+		tx := must.Get(format.Draft{Expiry: 1, Legs: []format.Leg{{App: application}}}.Sign(apitest.Key))
+		_, late := s.judgePayment(t.Context(), unpaid, tx)
+		if byAnother := s.lastWordOnCopy(tx, revoked); exitStatus(late) != want || exitStatus(byAnother) != want {
+			t.Errorf("%s: after its deadline: %v; after another has used its key: %v", application, late, byAnother)
+		}
+		if _, err := judgeRevocation(unpaid, s.hasOwnBytes(tx.Legs)); (err != nil && exitStatus(err) == 3) != (want == 3) {
+			t.Errorf("%s: its revocation ends with %v", application, err)
+		}
+	}
+}
+
 func TestAMistakeBeforeTheCommandsNameSaysNothingOfThePayment(t *testing.T) {
 	for _, line := range []string{"--home send pay.json", "--home receipt 00", "--unproven reference @alice 7", "sned pay.json", "recipt 00", "tx --ref 1", "tx -reference 1"} {
 		if err := (&cli{stdout: io.Discard, stderr: io.Discard}).run(t.Context(), strings.Fields(line)); err == nil || exitStatus(err) != 64 {

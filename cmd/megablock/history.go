@@ -181,7 +181,7 @@ To send the same reference again is always safe. Only after status 1 does a paym
 		}
 		if e := fate.Entry; e != nil {
 			receipt := s.explain(ctx, e.Receipt, e.Tx)
-			return receipt, receipt.verdict()
+			return receipt, s.lastWord(receipt)
 		}
 		v := referenceView{Status: fate.Use.String(), Height: fate.Height, Agreed: fate.Agreement == client.OfAThird, Advice: "send it with this same reference, which cannot pay twice"}
 		switch v.UnpaidSince = fate.UnpaidSince; {

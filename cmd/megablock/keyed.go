@@ -102,7 +102,7 @@ func (s *session) earlierRun(ctx context.Context, tx *format.Tx) (_ view, found 
 	case fate.State == client.Paid && !tx.DoesTheSameAs(fate.Entry.Tx):
 		return nil, true, otherPayment("nothing was sent", fate.Entry)
 	}
-	v, err := s.judgePayment(ctx, fate)
+	v, err := s.judgePayment(ctx, fate, tx)
 	return v, true, err
 }
 
@@ -129,9 +129,9 @@ func (s *session) concludeKeyed(ctx context.Context, v receiptView) (view, error
 		return v, otherPayment(own, fate.Entry)
 	case fate.State == client.Paid || fate.State == client.NotPaid && fate.Entry != nil:
 		v.DecidedBy = new(s.explain(ctx, fate.Entry.Receipt, fate.Entry.Tx))
-		return v, v.DecidedBy.verdict()
+		return v, s.lastWordOnCopy(v.tx, *v.DecidedBy)
 	}
-	_, err = s.judgePayment(ctx, fate)
+	_, err = s.judgePayment(ctx, fate, v.tx)
 	return v, withStatus(exitStatus(err), fmt.Errorf("%s\n%w", own, err))
 }
 
@@ -139,15 +139,17 @@ func keyAdvice(payment format.Subject) string {
 	return fmt.Sprintf("send it only with the same idempotency key, or check 'megablock payment @%s %q'", payment.Account.Checksummed(), payment.Key)
 }
 
-// judgePayment returns what to show of a fate, and its exit status.
-func (s *session) judgePayment(ctx context.Context, fate *client.PaymentFate) (view, error) {
+// judgePayment returns what to show of a fate, and its exit status. It takes the copy that the command has, or nil.
+func (s *session) judgePayment(ctx context.Context, fate *client.PaymentFate, own *format.Tx) (view, error) {
 	if e := fate.Entry; e != nil && (fate.State == client.Paid || fate.State == client.NotPaid) {
 		receipt := s.explain(ctx, e.Receipt, e.Tx)
-		return receipt, receipt.verdict()
+		return receipt, s.lastWordOnCopy(own, receipt)
 	}
 	v := paymentView{Status: fate.State.String(), Height: fate.Height, UnpaidSince: fate.UnpaidSince}
 	status := exitUnknown
 	switch {
+	case fate.State == client.NotPaid && own != nil && s.hasOwnBytes(own.Legs):
+		v.Advice = errOwnBytes.Error()
 	case fate.State == client.NotPaid:
 		status, v.Advice = exitFailure, "over a third of the power says that it never ran, and its deadline has passed: pay anew with another key"
 	case fate.Waits:
@@ -187,7 +189,7 @@ Status 1 takes the payment's --deadline, and a rejection unless that has passed.
 				"a copy was rejected, which is final for all with a deadline up to %s: for a final answer, ask with the latest --deadline that was signed",
 				time.Unix(fate.Entry.Tx.Sections().KeyEnd()*60, 0).UTC().Format(time.RFC3339)))
 		}
-		return s.judgePayment(ctx, fate)
+		return s.judgePayment(ctx, fate, nil)
 	})
 	cmd.Flags().StringVar(&deadlineText, "deadline", "", "the `time` that the payment was sent with")
 	return cmd

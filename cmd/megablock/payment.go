@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os/signal"
-	"slices"
 	"syscall"
 	"time"
 
@@ -79,7 +78,7 @@ func (s *session) unsettled(tx *format.Tx, err error) error {
 	case tx.IsKeyed():
 	case reference == 0 && sent.MaySettle():
 		return withStatus(exitUnknown, fmt.Errorf("%w\nIt may yet settle: before sending it anew, check 'megablock receipt %s'", err, sent.ID))
-	case errors.Is(err, client.ErrLapsed) && slices.ContainsFunc(tx.Legs, s.isOwnBytes):
+	case errors.Is(err, client.ErrLapsed) && s.hasOwnBytes(tx.Legs):
 		return withStatus(exitUnknown, fmt.Errorf("%w\nThe nodes that have seen its bytes can send them again: sign a replacement with the same sequence", err))
 	case reference == 0:
 		return withStatus(exitFailure, err)
@@ -105,15 +104,15 @@ func (s *session) conclude(ctx context.Context, r *client.Receipt, v receiptView
 	}
 	holder, reference := v.tx.Reference()
 	if v.ranAsBundle || r.Decides(v.tx) {
-		if slices.ContainsFunc(v.tx.Legs, s.isOwnBytes) {
-			return v, v.published()
-		}
-		return v, v.verdict()
+		return v, s.lastWord(v)
 	}
 	if v.tx.IsKeyed() {
 		return s.concludeKeyed(ctx, v)
 	}
 	fate, err := s.Reference(ctx, holder, reference, client.ReadOptions{})
+	if err == nil && fate.NeverPaid() && s.hasOwnBytes(v.tx.Legs) {
+		return v, v.published()
+	}
 	if err == nil && fate.NeverPaid() {
 		return v, withStatus(exitFailure, fmt.Errorf("%s\n%w\nPay with a new reference: %s", v.outcomeText(), errNeverPaid, countUpAdvice))
 	}
@@ -131,7 +130,7 @@ func (s *session) conclude(ctx context.Context, r *client.Receipt, v receiptView
 		return v, otherPayment("this copy changed nothing: "+v.outcomeText(), fate.Entry)
 	}
 	v.DecidedBy = new(s.explain(ctx, fate.Entry.Receipt, fate.Entry.Tx))
-	return v, v.DecidedBy.verdict()
+	return v, s.lastWordOnCopy(v.tx, *v.DecidedBy)
 }
 
 // complete fetches what [session.explain] did without, if the verdict depends on it.

@@ -40,7 +40,7 @@ It exits with status 0 if the file has not paid and never will, 1 if it has paid
 		if err != nil {
 			return nil, withStatus(exitUnknown, fmt.Errorf("%w\nThe file may still pay: repeat this command", err))
 		}
-		return judgeRevocation(fate)
+		return judgeRevocation(fate, s.hasOwnBytes(p.Transaction().Legs))
 	})
 	cmd.Flags().StringVar(&f.sponsor, "sponsor", "", "the `name` of the key that sends the revocation and pays the network")
 	cmd.Flags().StringVar(&f.prepare, "prepare", "", "write the revocation to a `file` for 'megablock sign', and send nothing")
@@ -79,13 +79,16 @@ func (s *session) revocation(ctx context.Context, p *client.Proposal, sealed []s
 	return t, err
 }
 
-func judgeRevocation(fate *client.PaymentFate) (view, error) {
+func judgeRevocation(fate *client.PaymentFate, ownBytes bool) (view, error) {
 	v := revocationView{Status: fate.State.String(), Height: fate.Height}
 	if fate.Entry != nil {
 		v.DecidedBy, v.Height = &fate.Entry.ID, fate.Entry.Height
 	}
 	switch fate.State {
 	case client.NotPaid:
+		if ownBytes {
+			return v, withStatus(exitUnknown, errOwnBytes)
+		}
 		return v, nil
 	case client.Paid:
 		return v, withStatus(exitFailure, fmt.Errorf("it is too late, since the file has paid: see 'megablock receipt %s'", fate.Entry.ID))

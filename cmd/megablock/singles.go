@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"tidewater.example/megablock/client"
@@ -36,6 +37,28 @@ func (s *session) spelling(ctx context.Context, args []string) *genesis.Genesis 
 // isOwnBytes reports whether a leg is an ABCI application's, which means the same in anyone's transaction.
 func (s *session) isOwnBytes(leg format.Leg) bool {
 	return isABCI(s.Network(), leg.App) && (s.Client == nil || !s.chartersHaveSchema(leg.App))
+}
+
+// hasOwnBytes reports whether no key, reference or deadline of a transaction binds whoever has seen its legs.
+func (s *session) hasOwnBytes(legs []format.Leg) bool { return slices.ContainsFunc(legs, s.isOwnBytes) }
+
+// errOwnBytes stands in place of a "never" for such a transaction.
+var errOwnBytes = errors.New("it has not paid, but whoever has seen its ABCI bytes can send them in a transaction of their own: sign a replacement with the same sequence")
+
+// lastWord returns the verdict of the receipt that has decided a payment.
+func (s *session) lastWord(v receiptView) error {
+	if v.outcome.Status != format.Applied && v.tx != nil && s.hasOwnBytes(v.tx.Legs) {
+		return v.published()
+	}
+	return v.verdict()
+}
+
+// lastWordOnCopy is lastWord for a command that has a copy of its own, or nil. The receipt may be of its revocation.
+func (s *session) lastWordOnCopy(own *format.Tx, decided receiptView) error {
+	if own != nil && decided.outcome.Status != format.Applied && s.hasOwnBytes(own.Legs) {
+		return decided.published()
+	}
+	return s.lastWord(decided)
 }
 
 func (s *session) chartersHaveSchema(application string) bool {
