@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/execute"
 )
 
@@ -21,6 +22,13 @@ func TestANodeThatMayNotWriteAFileIsNotAdvisedToEmptyItsData(t *testing.T) {
 func TestANodeThatCannotFollowTheChainIsNotAdvisedToEmptyItsData(t *testing.T) {
 	advice := (&node{settings: new(settings)}).withRemedy("executor", execute.ErrCannotFollow).Error()
 	if strings.Contains(advice, "empty") || !strings.Contains(advice, "forked") {
+		t.Error(advice)
+	}
+}
+
+func TestANodeThatMustBeUpgradedIsNotToldToEmptyItsData(t *testing.T) {
+	advice := (&node{settings: new(settings)}).withRemedy("history", genesis.ErrUpgradeNeeded).Error()
+	if strings.Contains(advice, "disk") || !strings.Contains(advice, "delete nothing") {
 		t.Error(advice)
 	}
 }
