@@ -81,6 +81,25 @@ func TestAValidatorThatDoesNotVoteIsNotReadyForAChange(t *testing.T) {
 	}
 }
 
+func TestANewValidatorWithoutItsSignerIsNotReadyForPower(t *testing.T) {
+	for _, absent := range []bool{false, true} {
+		var (
+			old genesis.Charter
+			all networkStatus
+		)
+		for i, name := range []string{"a", "b", "new"} {
+			old.Roster = append(old.Roster, genesis.Validator{Name: name, Power: int64(1 - i/2), ConsensusKey: format.Address{1, byte(i)}, NodeKey: format.Address{2, byte(i)}, API: "http://" + name})
+			status := &apiv1.GetStatusResponse{Validator: name, Ready: true, Voting: i < 2, Powerless: i == 2, SignerAbsent: absent && i == 2}
+			all = append(all, nodeStatus{url: "http://" + name, GetStatusResponse: status})
+		}
+		next := genesis.Charter{Roster: slices.Clone(old.Roster)}
+		next.Roster[2].Power = 1
+		if got := risks(&old, &next, old.Roster, all); (got != nil) != absent || all[2].serving() == absent {
+			t.Errorf("with its signer absent (%t) the risks are %q, and it serves: %t", absent, got, all[2].serving())
+		}
+	}
+}
+
 func TestAChargeIncludesTheRowsThatWereBought(t *testing.T) {
 	const rowPrice = 1_000_000
 	d := newDeskOf(t, 1)

@@ -55,7 +55,7 @@ func risks(old, next *genesis.Charter, roster genesis.Roster, all networkStatus)
 	}
 	// A node whose signer is away serves its clients, and so is ready.
 	ready := func(slot int) bool {
-		return statusOf(slot).GetReady() && (roster[slot].Power == 0 || statusOf(slot).GetVoting())
+		return statusOf(slot).GetReady() && (roster[slot].Power == 0 && !statusOf(slot).GetSignerAbsent() || statusOf(slot).GetVoting())
 	}
 	if !slices.Equal(old.Roster, next.Roster) {
 		needQuorum("is known to be ready", ready)

@@ -62,6 +62,7 @@ func TestASignersPortThatOthersCanReachNeedsHosts(t *testing.T) {
 	}
 	v.Configure(func(c *config.Config) { c.Signer.Hosts = []string{"127.0.0.0/8"} })
 	Start(v)
+	Await(t, "the node to miss its signer", func() bool { return v.Status().GetSignerAbsent() })
 	startSigner()
 	AwaitReady(v)
 }

@@ -17,6 +17,8 @@ func (v *voter) objection(height format.Height) string {
 	found, greeted := v.engine.found()
 	settled, awaited := v.engine.greeting.permits(height), v.lastStep.Load().Awaited
 	switch record, chain := v.signer.Record(), v.chain.Load(); {
+	case !v.isSeated(height) && !v.signer.Connected():
+		return "the charter gives this key no voting power, and the remote signer is not connected"
 	case !v.isSeated(height):
 		return "the charter gives this key no voting power"
 	case !record.Lost && height == record.Abstain+1 && record.BarredRounds[1] > 0 && !v.signer.Connected():

@@ -312,6 +312,8 @@ type GetStatusResponse struct {
 	NextKeys []string `protobuf:"bytes,44,rep,name=next_keys,json=nextKeys,proto3" json:"next_keys,omitempty"`
 	// It is a validator that has no voting power, and gets none from a pending change.
 	Powerless bool `protobuf:"varint,45,opt,name=powerless,proto3" json:"powerless,omitempty"`
+	// Its consensus key is in a remote signer, and none that has the charter's key answers.
+	SignerAbsent bool `protobuf:"varint,46,opt,name=signer_absent,json=signerAbsent,proto3" json:"signer_absent,omitempty"`
 	// The last format of a charter that its release follows. Zero stands for 2.
 	NewestFormat uint64 `protobuf:"varint,60,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
 	// The applications that it could run: the built-in ones, and those in its configuration. Earlier releases list none.
@@ -542,6 +544,13 @@ func (x *GetStatusResponse) GetNextKeys() []string {
 func (x *GetStatusResponse) GetPowerless() bool {
 	if x != nil {
 		return x.Powerless
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetSignerAbsent() bool {
+	if x != nil {
+		return x.SignerAbsent
 	}
 	return false
 }
@@ -1128,7 +1137,7 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1dmegablock/api/v1/status.proto\x12\x10megablock.api.v1\",\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
-	"\asamples\x18\x01 \x03(\fR\asamples\"\xb4\b\n" +
+	"\asamples\x18\x01 \x03(\fR\asamples\"\xd9\b\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12!\n" +
@@ -1160,6 +1169,7 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\x04busy\x18! \x01(\bR\x04busy\x12\x1b\n" +
 	"\tnext_keys\x18, \x03(\tR\bnextKeys\x12\x1c\n" +
 	"\tpowerless\x18- \x01(\bR\tpowerless\x12#\n" +
+	"\rsigner_absent\x18. \x01(\bR\fsignerAbsent\x12#\n" +
 	"\rnewest_format\x18< \x01(\x04R\fnewestFormat\x12\x1a\n" +
 	"\bprograms\x18F \x03(\tR\bprograms\"\x83\x01\n" +
 	"\x05Stall\x12\x16\n" +
