@@ -187,3 +187,21 @@ func TestAResumedSnapshotLearnsOfItsLaterVotesFromThoseWhoBringItUpToDate(t *tes
 		}
 	})
 }
+
+// Each raises its stint above the other's when a peer shows that.
+func TestOneOfTwoMachinesThatWaitAtOnceComesToVote(t *testing.T) {
+	t.Parallel()
+	for _, gap := range []time.Duration{0, time.Millisecond, 100 * time.Millisecond} {
+		inFencedArena(t, movedKey, func(t *testing.T, a *arena, _ *seat) {
+			one, other := emptySeat(movedKey), emptySeat(movedKey)
+			a.moveTo(movedKey, one)
+			defer one.halt()
+			time.Sleep(gap)
+			a.place(movedKey, other)
+			a.start(movedKey)
+			if !a.within(time.Minute, func() bool { return one.voter.secured.Load() || other.voter.secured.Load() }) {
+				t.Errorf("%v apart, they say %q and %q", gap, one.Status().Reason, other.Status().Reason)
+			}
+		})
+	}
+}

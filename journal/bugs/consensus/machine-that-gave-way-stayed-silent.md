@@ -12,3 +12,6 @@ It counts heights and not time, since a lost record cannot come back on a halted
 **Cost.** A twin whose precommits come too late for every certificate loses the key after 64 heights. It then gives way in turn, to a machine that does show.
 
 **Test.** `TestTheMachineThatGaveWayVotesOnceItsTwinHasStopped`.
+
+**K49 did not show.** [The design of fences](../../decisions/fences-in-the-chain.md) feared that two machines which wait at once may both stay silent. In 20 runs in fake time, with starts 0 to 300 ms apart and trips of 1 and 40 ms, one was free to sign within 1.2 s each time.
+A machine greets again only after its own stint has changed, so the race ends as soon as two greetings do not overlap. Nothing was changed, and real processes were not tried. `TestOneOfTwoMachinesThatWaitAtOnceComesToVote` keeps the case.

@@ -11,3 +11,7 @@
 **Test.** `TestAValidatorThatRanAloneCanJoinItsNetwork`, which follows the advice to the end.
 
 **Cost.** That key sits out the first heights. The node does not reset the record itself, since it may be the genesis that is wrong.
+
+**A launch still halts if a third have done so** (K60). A model looked for a reset that needs no operator, on paper. The best rule makes the record unused if it was never lost, its key has never met a peer, and the new genesis needs peers.
+But a network of one that is given a wrong genesis meets all three. Back on its own genesis with empty data, it would then sign from height 1 again. That trades a halt, whose remedy `status` prints, for a fork, so it was not built.
+A sound fix needs a record that names its chain, which is a new format of that file.
