@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -16,7 +18,8 @@ type Agreement int
 
 // The agreements, from the weakest.
 const (
-	// OfEndpoints is all that answered, where the endpoints hold too little power to be sure of more.
+	// OfEndpoints is the word of endpoints that the client's user has named: of all that answered, where they hold too little
+	// power to be sure of more, or of an archive, for heights that the validators have pruned. Anything less is an error.
 	OfEndpoints Agreement = iota
 	// OfAThird is over a third of the power, and so at least one honest validator.
 	OfAThird
@@ -24,97 +27,100 @@ const (
 
 var errDiffer = fmt.Errorf("%w: the answers differ", ErrGaveUp)
 
-// agree asks endpoints until over a third of the power gives answers of one gist, and returns those. If the endpoints hold so little
-// that a faulty third could prevent that, it settles for those that answer within 3 seconds of the first, unless they differ.
-func agree[T any, G comparable](ctx context.Context, c *Client, o ReadOptions, do call[T], gistOf func(T) G) ([]T, Agreement, error) {
+// consult is [gather] for as long as hear says that it is worth asking. It returns nil if its patience ends that.
+func consult[T any](ctx context.Context, c *Client, o ReadOptions, patience func() time.Duration, do call[T], hear func(reply[T]) persistence) error {
 	asking, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	var gist G
-	owed, heard, answers := c.isOwedAThird(), map[G]*testimony{}, map[G][]T{}
+	var impatience *time.Timer
 	err := gather(asking, c, o, do, func(r reply[T]) bool {
-		if r.err != nil {
-			return false
+		next := hear(r)
+		if next == askBriefly && impatience == nil {
+			impatience = time.AfterFunc(patience(), giveUp)
 		}
-		if len(heard) == 0 && !owed {
-			time.AfterFunc(defaultAfter, giveUp)
-		}
-		if gist = gistOf(r.result); heard[gist] == nil {
-			heard[gist] = new(testimony)
-		}
-		heard[gist].add(c.router, r.endpoint)
-		answers[gist] = append(answers[gist], r.result)
-		return heard[gist].convincing(c.router)
+		return next == askNoMore
 	})
-	switch {
-	case len(heard) > 0 && heard[gist].convincing(c.router):
-		return answers[gist], OfAThird, nil
-	case len(heard) == 1 && !owed && ctx.Err() == nil:
-		return answers[gist], OfEndpoints, nil
-	case len(heard) > 1 && ctx.Err() == nil:
+	if impatience != nil && !impatience.Stop() && ctx.Err() == nil {
+		return nil
+	}
+	return err
+}
+
+func usualPatience() time.Duration { return defaultAfter }
+
+// agree asks endpoints until those whose answers have one gist can be believed, and returns those.
+func agree[T any, G comparable](ctx context.Context, c *Client, o ReadOptions, do call[T], gistOf func(T) G) ([]T, basis, error) {
+	var (
+		gist  G
+		heard testimony
+		last  hearing
+	)
+	sides, answers := map[G]*testimony{}, map[G][]T{}
+	err := consult(ctx, c, o, usualPatience, do, func(r reply[T]) persistence {
+		if r.err != nil {
+			return askOn
+		}
+		gist = gistOf(r.result)
+		sides[gist], answers[gist] = cmp.Or(sides[gist], new(testimony)), append(answers[gist], r.result)
+		sides[gist].add(c.router, r.endpoint)
+		heard.add(c.router, r.endpoint)
+		last = c.hearingOf(sides[gist], &heard)
+		last.opposed = len(sides) > 1
+		return last.persistence()
+	})
+	switch b := last.basis(); {
+	case b == overAThird, b != unconfirmed && ctx.Err() == nil:
+		return answers[gist], b, nil
+	case len(sides) > 1 && ctx.Err() == nil:
 		err = errDiffer
 	}
 	return nil, 0, fmt.Errorf("too few validators give the same answer: %w", cmp.Or(err, ErrGaveUp))
 }
 
-// vouch asks further endpoints until those whose results back a source's, or none's, hold over a third of the power. It settles for less
-// once it has heard all that it can reach, since some may have pruned what only an archive keeps. Without [Client.isOwedAThird] it waits 3 seconds.
-func vouch[T any](ctx context.Context, c *Client, o ReadOptions, source int, do call[T], backs func(T) bool) (_ Agreement, err error) {
-	var heard, backing testimony
-	if source != none {
-		heard.add(c.router, source)
-		backing.add(c.router, source)
-	}
-	asking, owed := ctx, c.isOwedAThird()
-	if !owed {
-		var cancel context.CancelFunc
-		asking, cancel = context.WithTimeout(ctx, defaultAfter)
-		defer cancel()
-	}
-	mayEnd := func() bool { return !owed || heard.convincing(c.router) }
-	enough := func() bool {
-		unheard := func(endpoint int) bool { return !heard.includes(endpoint) }
-		return backing.convincing(c.router) || mayEnd() && len(c.router.reachable(time.Now(), unheard)) == 0
-	}
-	if !enough() {
-		err = gather(asking, c, ReadOptions{Route: Route{Retry: o.Route.Retry}}, func(ctx context.Context, l *link) (result T, _ error) {
-			if l.index == source {
-				return result, nil
-			}
-			return do(ctx, l)
-		}, func(r reply[T]) bool {
-			if heard.add(c.router, r.endpoint); r.endpoint != source && r.err == nil && backs(r.result) {
-				backing.add(c.router, r.endpoint)
-			}
-			return enough()
-		})
-	}
-	switch {
-	case backing.convincing(c.router):
-		return OfAThird, nil
-	case mayEnd() && ctx.Err() == nil:
-		return OfEndpoints, nil
-	}
-	return 0, fmt.Errorf("too few validators confirm the answer: %w", cmp.Or(err, ErrGaveUp))
+// A depth is the first height from which on an endpoint says that it has shown all of a history.
+type depth struct {
+	endpoint int
+	since    format.Height
 }
 
-// isOwedAThird reports whether over a third of the power is sure to answer, since less than a third is faulty.
-func (c *Client) isOwedAThird() bool {
-	var all testimony
-	for endpoint := range c.links() {
-		all.add(c.router, endpoint)
+type depths []depth
+
+// bottomless is the depth of an endpoint that vouches for no height.
+const bottomless = format.Height(math.MaxUint64)
+
+// hearingFrom weighs the claim that all of a history has been shown from some height on.
+func (c *Client) hearingFrom(ds depths, height format.Height) hearing {
+	var backing, heard testimony
+	for _, d := range ds {
+		if heard.add(c.router, d.endpoint); d.since <= height {
+			backing.add(c.router, d.endpoint)
+		}
 	}
-	return all.power > c.router.total()*2/3
+	return c.hearingOf(&backing, &heard)
+}
+
+// confirmedSince returns the first height from which on that claim has at least some basis, or zero.
+func (c *Client) confirmedSince(ds depths, least basis) format.Height {
+	heights := make([]format.Height, len(ds))
+	for i, d := range ds {
+		heights[i] = d.since
+	}
+	slices.Sort(heights)
+	first := sort.Search(len(heights), func(i int) bool { return c.hearingFrom(ds, heights[i]).basis() >= least })
+	if first == len(heights) || heights[first] == bottomless {
+		return 0
+	}
+	return heights[first]
 }
 
 // agreeOnAccount is [agree] for what the nodes say of an account, and returns the newest of the answers. Honest nodes
 // differ on a busy account if they answer at different heights, so it then asks again from the highest.
-func agreeOnAccount[G comparable](ctx context.Context, c *Client, subject format.Subject, o ReadOptions, gistOf func(rowAnswer) G) (rowAnswer, Agreement, error) {
+func agreeOnAccount[G comparable](ctx context.Context, c *Client, subject format.Subject, o ReadOptions, gistOf func(rowAnswer) G) (rowAnswer, basis, error) {
 	o.Height = 0
 	for tries := 1; ; tries++ {
 		floor := c.Height()
-		answers, agreement, err := agree(ctx, c, o, c.askRow(subject, o), gistOf)
+		answers, ground, err := agree(ctx, c, o, c.askRow(subject, o), gistOf)
 		if err == nil {
-			return slices.MaxFunc(answers, func(a, b rowAnswer) int { return cmp.Compare(a.height, b.height) }), agreement, nil
+			return slices.MaxFunc(answers, func(a, b rowAnswer) int { return cmp.Compare(a.height, b.height) }), ground, nil
 		}
 		if !errors.Is(err, errDiffer) || c.Height() == floor || tries >= o.Route.Retry.or(c.retry).Tries {
 			return rowAnswer{}, 0, err

@@ -7,13 +7,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/usertext"
 )
 
 // A hearsay is one node's answer without proof.
@@ -32,8 +29,8 @@ type gist struct {
 // If they cannot read that, as a busy ABCI application and a dry run cannot, it asks all at once for their newest, until enough stand at one height.
 func concur[T any](ctx context.Context, c *Client, o ReadOptions, read func(ReadOptions) call[hearsay[T]]) (T, Agreement, error) {
 	for tries := 1; ; tries++ {
-		p := poll[T]{ReadOptions: o, router: c.router, owed: c.isOwedAThird(), refusals: objections{router: c.router}, sides: map[gist]*side[T]{}}
-		p.everyone, p.isArchive = tries > 1, c.isArchive
+		p := poll[T]{ReadOptions: o, client: c, router: c.router, owed: c.isOwedAThird(), refusals: objections{router: c.router}, sides: map[gist]*side[T]{}}
+		p.everyone = tries > 1
 		if ahead := lead(tries, c.interval()); ahead > 0 {
 			p.MinHeight = max(o.MinHeight, c.Height()+ahead)
 		}
@@ -55,26 +52,15 @@ func lead(tries int, interval time.Duration) format.Height {
 	return format.Height(max(min(doubled(4*slack, tries-2), longestLead)/interval, 1))
 }
 
-// isArchive reports whether the client's user has named an endpoint that no known charter has given a validator.
-func (c *Client) isArchive(endpoint int) bool {
-	named := c.seating.config.Endpoints
-	if len(named) == 0 || named[endpoint].Validator != "" {
-		return false
-	}
-	return !slices.ContainsFunc(append(c.Charters(), c.verifier.book.At(0)), func(charter *genesis.Charter) bool {
-		return slices.ContainsFunc(c.Roster(charter.Start), func(v genesis.Validator) bool { return usertext.SameURL(v.API, named[endpoint].URL) })
-	})
-}
-
 // A poll asks each endpoint at most once.
 type poll[T any] struct {
 	ReadOptions
-	router    *router
-	isArchive func(endpoint int) bool
-	owed      bool // see [Client.isOwedAThird]
-	heard     testimony
-	refusals  objections
-	sides     map[gist]*side[T]
+	client   *Client
+	router   *router
+	owed     bool // see [Client.isOwedAThird]
+	heard    testimony
+	refusals objections
+	sides    map[gist]*side[T]
 }
 
 // A side is the endpoints that have said the same.
@@ -124,7 +110,7 @@ func (p *poll[T]) hear(r reply[hearsay[T]], now time.Time) bool {
 	case len(p.sides) == 0:
 		return false
 	case p.owed: // The rest may be faulty, and never answer.
-		return p.Height == 0 && p.heard.power > p.router.total()*2/3
+		return p.Height == 0 && hearing{total: p.router.total()}.isSureOfAThird(p.heard.power)
 	}
 	return len(p.router.reachable(now, func(endpoint int) bool { return !p.heard.includes(endpoint) })) == 0
 }
@@ -143,9 +129,7 @@ func (p *poll[T]) verdict(err error) (nothing T, _ Agreement, _ error) {
 		return nothing, 0, p.refusals.verdict()
 	case last == nil:
 		return nothing, 0, err
-	case unopposed && pruned == nil && !p.owed:
-		return last.answer, OfEndpoints, nil
-	case unopposed && pruned != nil && p.Height != 0 && slices.ContainsFunc(last.witnesses, p.isArchive) && (err == nil || !p.owed): // Its user has named an archive for such heights.
+	case unopposed && (pruned == nil || p.Height != 0) && p.client.hearingOf(&last.testimony, &p.heard).basis() != unconfirmed:
 		return last.answer, OfEndpoints, nil
 	case unopposed && pruned != nil && p.Height != 0:
 		return nothing, 0, fmt.Errorf("too few validators keep the height to confirm the answer, so ask only a node that you trust: %w", pruned)

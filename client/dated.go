@@ -21,7 +21,7 @@ import (
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
-// checkUpheld holds a certificate of past validators to the rule for answers without proof, which [poll.verdict] has.
+// checkUpheld holds a certificate of past validators to the rule for answers without proof, which [hearing.basis] has.
 func (c *Client) checkUpheld(certificate *Certificate) error {
 	if len(c.links()) == 1 {
 		return nil
@@ -103,22 +103,25 @@ func (c *Client) weigh(ctx context.Context, certificate *Certificate, askAll boo
 	}
 	var power [upheld + 1]int64
 	var said [upheld + 1]bool
-	result, third, owed, archived := unheard, roster.Total()/3, c.isOwedAThird(), false
+	result, h := unheard, hearing{total: roster.Total(), backed: true}
+	if c.isOwedAThird() {
+		h.reach = h.total
+	}
 	for range witnesses {
 		w := <-words
-		said[w.standing] = true
-		archived = archived || w.standing == upheld && w.link != nil && c.isArchive(w.link.index)
-		switch power[w.standing] += w.power; {
-		case power[upheld] > third:
+		said[w.standing], power[w.standing] = true, power[w.standing]+w.power
+		h.backing, h.heard, h.lacking = power[upheld], power[upheld]+power[unshown], said[unshown]
+		h.archived = h.archived || w.standing == upheld && w.link != nil && c.isArchive(w.link.index)
+		switch b := h.basis(); {
+		case b == overAThird:
 			return upheld
-		case power[contradicted] > third:
+		case h.includesHonest(power[contradicted]):
 			return contradicted
 		case said[contradicted]:
 			result = contradicted
-		case owed && power[unshown]+power[upheld] <= third:
-		case archived || !owed && !said[unshown]:
+		case b != unconfirmed:
 			result = trusted
-		default:
+		case h.mayDoWithFewer():
 			result = unshown
 		}
 		if w.awaited {

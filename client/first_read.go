@@ -38,7 +38,8 @@ func (c *Client) SeekLinks(ctx context.Context, o ReadOptions) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_, _ = vouch(ctx, c, o, none, func(ctx context.Context, l *link) (shown bool, _ error) {
+	var backing, heard testimony
+	_ = consult(ctx, c, ReadOptions{Route: Route{Retry: o.Route.Retry}}, usualPatience, func(ctx context.Context, l *link) (shown bool, _ error) {
 		for {
 			newest := c.verifier.book.Newest()
 			reply, err := c.getLinks(ctx, l, 0)
@@ -57,7 +58,12 @@ func (c *Client) SeekLinks(ctx context.Context, o ReadOptions) {
 				return true, nil
 			}
 		}
-	}, func(shown bool) bool { return shown })
+	}, func(r reply[bool]) persistence {
+		if heard.add(c.router, r.endpoint); r.result {
+			backing.add(c.router, r.endpoint)
+		}
+		return c.hearingOf(&backing, &heard).persistence()
+	})
 }
 
 // unlessDone has one caller do some work for all who need it at once.

@@ -25,7 +25,7 @@ const (
 type HistoryQuery struct {
 	format.Subject
 	// Cursor is where the page begins, usually the Next of the page before. Zero is the oldest
-	// height that the node keeps, or with NewestFirst the newest.
+	// height that enough nodes keep, or with NewestFirst the newest.
 	Cursor      format.Cursor
 	NewestFirst bool
 	Limit       int // 20 by default
@@ -44,11 +44,11 @@ type Entry struct {
 }
 
 // A HistoryPage is a history from a query's cursor to Next. Each entry is verified, belongs there and is in
-// order. That none is left out has no proof, but only an Agreement, about the heights that its nodes keep.
+// order. That none is left out has no proof, but only an Agreement. Without that there is no page, but an error.
 type HistoryPage struct {
 	Entries []Entry
 	Next    format.Cursor
-	// Done means that Next is the end of what the node has, which is the heights from Oldest to Height.
+	// Done means that Next is the end of what enough nodes have, which is the heights from Oldest to Height.
 	// A page that is not done may yet be short, or empty.
 	Done           bool
 	Oldest, Height format.Height

@@ -15,8 +15,8 @@ import (
 // and belongs to the first party, or else the sender. The payment takes effect by its deadline, or never.
 //
 // Store the deadline with the key before the first sending, and give the same two to every retry, from any program. Then at most
-// one of them ever runs. The network forgets a key ten minutes after its deadline, or Once.Keep minutes later still, so a retry
-// that takes a new deadline from the clock can pay again.
+// one of them ever runs. The network forgets a key ten minutes after its deadline, or Once.Keep minutes later still. From then on only
+// the key's history stops a retry that takes a new deadline from the clock, and nodes prune that: see [PaidError].
 func (t *Transaction) PayOnce(key string, deadline time.Time) {
 	t.Once.Key, t.NotAfter = key, deadline.UnixMilli()
 }
@@ -53,19 +53,19 @@ func (s PaymentState) String() string { return [...]string{"open", "unknown", "p
 type PaymentFate struct {
 	State PaymentState
 	// Entry is the transaction that used the key, with its verified receipt. A payment that is [NotPaid] has one if an application
-	// rejected it. Otherwise its evidence is the word of over a third of the power, given after the deadline, that it never ran.
+	// rejected it. Otherwise its evidence is the word of over a third of the power or of a named archive, given after the deadline, that it never ran.
 	Entry *Entry
 	// Used says that the network remembers the key, and Waits that a transaction with it is ordered and has no receipt yet.
 	Used, Waits bool
 	// Fresh says that nothing has ever used the key, by histories that reach back to the first height: those of over a third of the
 	// power, or of an archive among the endpoints. Otherwise it may have paid and been forgotten, so only its stored deadline makes it safe to send.
 	Fresh bool
-	// UnpaidSince, unless zero, is a height from which on over a third of the power says that the key has paid nothing.
+	// UnpaidSince, unless zero, is a height from which on over a third of the power, or a named archive, says that the key has paid nothing.
 	// Once the deadline has passed, a payment that is [PaymentUnknown] and was first sent after that height is not paid.
 	UnpaidSince format.Height
 	// Height is the one as of which the state holds.
 	Height format.Height
-	// Copy is the receipt of what [Client.Pay] itself has sent.
+	// Copy is the receipt of what [Client.Pay] itself has sent, if anything.
 	Copy *Receipt
 }
 
@@ -82,19 +82,26 @@ func (c *Client) Pay(ctx context.Context, t Transaction) (*PaymentFate, error) {
 		return nil, errors.New("the transaction has no idempotency key: see PayOnce")
 	}
 	sent, err := c.submitEntry(ctx, t)
-	if err != nil {
+	if earlier, ok := errors.AsType[*PaidError](err); ok {
+		return &PaymentFate{State: Paid, Entry: earlier.Entry, Height: earlier.Entry.Height}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	receipt, tx := sent.Receipt, sent.Tx
-	if receipt.Decides(tx) {
-		fate := &PaymentFate{State: NotPaid, Entry: sent, Used: true, Height: receipt.Height, Copy: receipt}
-		if receipt.Outcome.Status == format.Applied {
-			fate.State = Paid
-		}
-		return fate, nil
-	}
 	payment, _ := tx.Payment()
-	fate, err := c.AwaitPayment(ctx, payment.Account, payment.Key, time.UnixMilli(t.NotAfter), ReadOptions{})
+	fate := &PaymentFate{State: Paid, Entry: sent, Used: true, Height: receipt.Height}
+	switch {
+	case hasApplied(*sent):
+	case receipt.Decides(tx): // It may have been rejected only because an earlier copy, whose key is forgotten, has spent the money.
+		var found search
+		if found, err = c.findUse(ctx, sought{Subject: payment, wanted: hasApplied}, ReadOptions{}); found.entry != nil {
+			fate.Entry = found.entry
+		} else if fate.State = NotPaid; found.refusals.convincing(c.router) || found.refusals.unanimous(c.router) {
+			err = nil // A sponsor may not read the payer's history.
+		}
+	default:
+		fate, err = c.AwaitPayment(ctx, payment.Account, payment.Key, time.UnixMilli(t.NotAfter), ReadOptions{})
+	}
 	if err != nil {
 		return nil, fmt.Errorf("this copy was %s; find out what has become of the payment: %w", receipt.Outcome, err)
 	}
@@ -102,6 +109,33 @@ func (c *Client) Pay(ctx context.Context, t Transaction) (*PaymentFate, error) {
 		return nil, fmt.Errorf("%w, by transaction %s", ErrOtherPayment, fate.Entry.ID)
 	}
 	return fate, nil
+}
+
+// A PaidError means that a transaction was not sent, because the same payment has been made with its idempotency key, and the network
+// has forgotten that or is about to. The client looks for such a payment in the heights that its endpoints keep.
+type PaidError struct {
+	Entry *Entry // the payment
+}
+
+func (e *PaidError) Error() string {
+	return fmt.Sprintf("the idempotency key has paid already, by transaction %s with an earlier deadline", e.Entry.ID)
+}
+
+// orderingMargin is for how long a paid key must yet be remembered, for a copy to be sent. As a duplicate, that has it remembered for longer.
+const orderingMargin = leastKeep / 2
+
+// checkUnpaid fails with a [*PaidError] if the network might run a transaction whose key has paid. A stored
+// deadline is safe without it, so a search that fails holds up no payment.
+func (c *Client) checkUnpaid(ctx context.Context, tx *format.Tx) error {
+	if !tx.IsKeyed() || format.IsRevocation(tx.Legs) {
+		return nil
+	}
+	payment, _ := tx.Payment()
+	found, _ := c.findUse(ctx, sought{payment, paymentOf(tx), true}, ReadOptions{})
+	if found.entry != nil && !outlasts(found.entry.Tx, min(tx.Sections().NotAfter, c.passedTime()+orderingMargin.Milliseconds())) {
+		return &PaidError{found.entry}
+	}
+	return ended(ctx)
 }
 
 // submitEntry is [Client.Submit], and also returns the signing that has the receipt.
@@ -144,11 +178,18 @@ func (c *Client) Payment(ctx context.Context, account format.Address, key string
 	if len(key) == 0 || len(key) > format.MaxKeyBytes {
 		return nil, fmt.Errorf("an idempotency key has 1 to %d bytes, not %d", format.MaxKeyBytes, len(key))
 	}
-	return c.payment(ctx, format.Subject{Account: account, Key: key}, deadline, o, func(e Entry) bool { return e.Outcome.Status == format.Applied })
+	return c.payment(ctx, sought{format.Subject{Account: account, Key: key}, hasApplied, true}, deadline, o)
 }
 
-// payment takes a transaction that has used the key for the payment if paid says so.
-func (c *Client) payment(ctx context.Context, subject format.Subject, deadline time.Time, o ReadOptions, paid func(Entry) bool) (*PaymentFate, error) {
+func hasApplied(e Entry) bool { return e.Outcome.Status == format.Applied }
+
+// paymentOf returns whether an entry has done what a transaction would.
+func paymentOf(tx *format.Tx) func(Entry) bool {
+	return func(e Entry) bool { return hasApplied(e) && tx.DoesTheSameAs(e.Tx) }
+}
+
+// payment takes a transaction that has used the key for the payment if it is wanted. It hurries only while the key is free.
+func (c *Client) payment(ctx context.Context, use sought, deadline time.Time, o ReadOptions) (*PaymentFate, error) {
 	o.Height = 0
 	if err := c.orient(ctx, o); err != nil {
 		return nil, err
@@ -158,16 +199,18 @@ func (c *Client) payment(ctx context.Context, subject format.Subject, deadline t
 		closed := !deadline.IsZero() && a.time > end
 		return keyStanding{a.keyUsed, a.settled, closed, closed && a.time <= end+leastKeep.Milliseconds()}
 	}
-	answer, agreement, err := agreeOnAccount(ctx, c, subject, o, standingOf)
+	answer, ground, err := agreeOnAccount(ctx, c, use.Subject, o, standingOf)
 	if err != nil {
 		return nil, err
 	}
 	o.MinHeight = max(o.MinHeight, answer.height)
-	found, err := c.findUse(ctx, subject, o, paid)
-	if err != nil {
+	standing := standingOf(answer)
+	// A key that is free before its deadline has not paid with that deadline, so the state is known without any history.
+	use.hurried = use.hurried && !deadline.IsZero() && standing == keyStanding{settled: true}
+	found, err := c.findUse(ctx, use, o)
+	if err != nil && (!use.hurried || ctx.Err() != nil || errors.Is(err, errUnconfirmed)) {
 		return nil, err
 	}
-	standing := standingOf(answer)
 	fate := &PaymentFate{Entry: found.entry, Used: standing.used, Waits: !standing.settled, Height: answer.height}
 	if fate.Entry != nil {
 		fate.State = Paid
@@ -177,10 +220,10 @@ func (c *Client) payment(ctx context.Context, subject format.Subject, deadline t
 		fate.State, fate.Waits = NotPaid, false
 		return fate, nil
 	}
-	if agreement == OfAThird && standing.settled {
-		fate.UnpaidSince = found.absentSince
+	if ground >= namedArchive && standing.settled {
+		fate.UnpaidSince = c.confirmedSince(found.depths, namedArchive)
 	}
-	fate.Fresh = !standing.used && standing.settled && fate.Entry == nil && found.isWhole
+	fate.Fresh = !standing.used && standing.settled && fate.Entry == nil && c.confirmedSince(found.depths, allEndpoints) == 1
 	switch {
 	case !standing.settled:
 	case fate.Entry != nil && deadline.IsZero():
@@ -189,7 +232,7 @@ func (c *Client) payment(ctx context.Context, subject format.Subject, deadline t
 		if standing.used && fate.Entry == nil && fate.UnpaidSince != 1 {
 			fate.State = PaymentUnknown
 		}
-	case agreement == OfAThird && (standing.recent && !standing.used || c.isBeforeAnyCopy(ctx, fate.UnpaidSince, deadline, o)):
+	case ground == overAThird && standing.recent && !standing.used, c.isBeforeAnyCopy(ctx, fate.UnpaidSince, deadline, o):
 		fate.State = NotPaid
 	default:
 		fate.State = PaymentUnknown

@@ -145,3 +145,32 @@ func TestOneNodeCannotHaveAPaymentCalledUnpaid(t *testing.T) {
 		t.Errorf("by the liar's word alone it is %+v", fate)
 	}
 }
+
+func TestAForgottenKeyDoesNotPayAgain(t *testing.T) {
+	t.Parallel()
+	n := withKeys(t)
+	n.order(apitest.Plan{}, "k", n.in(time.Second), sink)
+	paid := n.Height()
+	n.pass(12 * 60)
+	n.Produce(pace)
+	retry, c := single, n.client()
+	retry.PayOnce("k", n.in(100*time.Hour))
+	if fate := must.Get(c.Pay(t.Context(), retry)); fate.State != client.Paid || fate.Entry.Height != paid {
+		t.Errorf("a retry with a new deadline is %+v", fate)
+	}
+	ts.Concludes(t, `^\["paid","\w+",null\]$`, n.Genesis, 0, ts.Question{"pay", apitest.Sink, "k", retry.NotAfter})
+	if _, err := c.Submit(t.Context(), retry); !errors.As(err, new(*client.PaidError)) || client.OutlookOf(err) != client.NotSent {
+		t.Errorf("submitted: %v", err)
+	}
+	signed := must.Get(c.Sign(retry))
+	if _, err := c.SubmitSigned(t.Context(), signed); !errors.As(err, new(*client.PaidError)) {
+		t.Errorf("as stored bytes: %v", err)
+	}
+	ts.Concludes(t, `^Unsettled: .*AlreadyPaid`, n.Genesis, 0, ts.Question{"send", signed.Bytes})
+
+	// The search does not stop this one, which its application rejects.
+	retry.Legs = []format.Leg{{App: apitest.Notes}}
+	if fate, err := c.Pay(t.Context(), retry); !errors.Is(err, client.ErrOtherPayment) {
+		t.Errorf("a key that has paid gives %+v, %v", fate, err)
+	}
+}

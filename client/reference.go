@@ -1,24 +1,13 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"slices"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"tidewater.example/megablock/format"
 )
 
-const (
-	// searchPatience is how long after the first answer a search waits for endpoints that may never give one.
-	searchPatience = 3 * defaultAfter
-	// searchedPages is how much of an account's history is searched for a rejection that its reference's leaves out.
-	searchedPages = 10
-)
+// searchedPages is how much of an account's history is searched for a rejection that its reference's leaves out.
+const searchedPages = 10
 
 // A ReferenceFate is what has become of an account's reference.
 type ReferenceFate struct {
@@ -28,7 +17,7 @@ type ReferenceFate struct {
 	Use            format.Use
 	Agreement      Agreement
 	Oldest, Height format.Height
-	// UnpaidSince is set for a number that is forgotten and has no Entry, if over a third of the power says that no transaction
+	// UnpaidSince is set for a number that is forgotten and has no Entry, if over a third of the power, or a named archive, says that no transaction
 	// with it has applied at this height or a later one, and that none waits. None ever can, so a payment
 	// that was first sent after that height needs a new number. See also [ReferenceFate.NeverPaid].
 	UnpaidSince format.Height
@@ -56,112 +45,25 @@ func (c *Client) Reference(ctx context.Context, account format.Address, referenc
 		return gist{a.of(account).Use(reference), a.settled}
 	}
 	subject := format.Subject{Account: account, Reference: reference}
-	answer, agreement, err := agreeOnAccount(ctx, c, subject, o, gistOf)
-	fate.Use, fate.Agreement = gistOf(answer).use, agreement
+	answer, ground, err := agreeOnAccount(ctx, c, subject, o, gistOf)
+	fate.Use, fate.Agreement = gistOf(answer).use, ground.agreement()
 	var found search
 	if o.MinHeight = max(o.MinHeight, answer.height); err == nil && fate.Use != format.Unused {
-		found, err = c.findUse(ctx, subject, o, func(Entry) bool { return true })
-		fate.Entry, fate.Oldest = found.entry, found.oldest
+		found, err = c.findUse(ctx, sought{Subject: subject, wanted: func(Entry) bool { return true }}, o)
+		fate.Entry, fate.Oldest = found.entry, c.confirmedSince(found.depths, allEndpoints)
 	}
 	if err == nil && fate.Use != format.Unused && fate.Entry == nil {
 		err = c.findRejection(ctx, account, reference, o, fate)
 	}
 	if fate.Entry != nil {
 		fate.Use = format.Used
-	} else if fate.Use == format.Forgotten && answer.settled && agreement == OfAThird {
-		fate.UnpaidSince = found.absentSince
+	} else if fate.Use == format.Forgotten && answer.settled && ground >= namedArchive {
+		fate.UnpaidSince = c.confirmedSince(found.depths, namedArchive)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return fate, nil
-}
-
-// A search is what the endpoints have shown of a subject's history.
-type search struct {
-	entry *Entry // the newest that was wanted
-	other *Entry // one that was not
-	// oldest is the first height that any of them has searched from without a gap.
-	oldest format.Height
-	// absentSince is the first from which over a third of the power has, in vain. It is zero if too few have answered.
-	absentSince format.Height
-	// isWhole says that no height is left unsearched, on the word of that third, or of an endpoint that the caller has chosen to rely on.
-	isWhole bool
-}
-
-// findUse looks for a wanted entry of a reference or a key at one endpoint after another. That one lacks it says nothing of the others.
-func (c *Client) findUse(ctx context.Context, subject format.Subject, o ReadOptions, wanted func(Entry) bool) (found search, _ error) {
-	asking, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	var lastPages sync.Map // by endpoint, so that a search which runs out of time goes on where it was
-	var unconfirmed atomic.Pointer[error]
-	var other atomic.Pointer[Entry]
-	defer func() { found.other = other.Load() }()
-	var heard []reply[*HistoryPage]
-	gaveUp := ErrGaveUp
-	err := gather(asking, c, o, func(ctx context.Context, l *link) (*HistoryPage, error) {
-		for {
-			stored, _ := lastPages.LoadOrStore(l, new(HistoryPage))
-			last := stored.(*HistoryPage)
-			q := HistoryQuery{Subject: subject, Cursor: last.Next, NewestFirst: true, Limit: 1}
-			page, err := c.askHistory(q, false, o)(ctx, l)
-			if errors.Is(err, errUnconfirmed) {
-				unconfirmed.Store(&err)
-			}
-			if err != nil {
-				return nil, err
-			}
-			page.Oldest = max(page.Oldest, last.Oldest, 1) // It may have filled a gap that the search has passed.
-			if len(page.Entries) > 0 && !wanted(page.Entries[0]) {
-				other.CompareAndSwap(nil, &page.Entries[0])
-				page.Entries = nil
-			}
-			if page.Done || len(page.Entries) > 0 {
-				return page, nil
-			}
-			lastPages.Store(l, page)
-		}
-	}, func(r reply[*HistoryPage]) bool {
-		if r.err != nil {
-			gaveUp = fmt.Errorf("%w: %s", ErrGaveUp, r.err.Error()) // One node's refusal is a hint, and no verdict.
-			return false
-		}
-		if len(heard) == 0 && !c.isOwedAThird() {
-			time.AfterFunc(searchPatience, giveUp)
-		}
-		if heard = append(heard, r); len(r.result.Entries) > 0 {
-			found.entry = &r.result.Entries[0]
-		}
-		return found.entry != nil || c.absentSince(heard) == 1
-	})
-	if len(heard) > 0 {
-		found.absentSince = c.absentSince(heard)
-		found.oldest = heard[0].result.Oldest
-		found.isWhole = found.absentSince == 1 || slices.ContainsFunc(heard, func(r reply[*HistoryPage]) bool {
-			var witness testimony
-			witness.add(c.router, r.endpoint)
-			return r.result.Oldest == 1 && (witness.power == 0 || !c.isOwedAThird())
-		})
-	}
-	if why := unconfirmed.Load(); why != nil && found.entry == nil {
-		return found, fmt.Errorf("%w: %w", ErrGaveUp, *why)
-	}
-	if found.entry != nil || len(heard) > 0 && ctx.Err() == nil {
-		return found, nil
-	}
-	return found, cmp.Or(err, gaveUp)
-}
-
-// absentSince sorts the last pages of some searches by their oldest height, and returns the first that over a third of the power has, or zero.
-func (c *Client) absentSince(heard []reply[*HistoryPage]) format.Height {
-	slices.SortFunc(heard, func(a, b reply[*HistoryPage]) int { return cmp.Compare(a.result.Oldest, b.result.Oldest) })
-	var witnesses testimony
-	for _, r := range heard {
-		if witnesses.add(c.router, r.endpoint); witnesses.convincing(c.router) {
-			return r.result.Oldest
-		}
-	}
-	return 0
 }
 
 // findRejection looks for a transaction that used a reference, and was then rejected with a code that ordering gives too.

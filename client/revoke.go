@@ -75,10 +75,10 @@ func (c *Client) Revoke(ctx context.Context, p *Proposal, revocation Transaction
 
 // fateOfFile is [Client.Payment] for a proposal with either a key or a reference, which another payment with that does not make [Paid].
 func (c *Client) fateOfFile(ctx context.Context, file *format.Tx) (*PaymentFate, error) {
-	paid := func(e Entry) bool { return e.Outcome.Status == format.Applied && file.DoesTheSameAs(e.Tx) }
+	paid := paymentOf(file)
 	subject, _ := file.Payment()
 	if file.IsKeyed() {
-		return c.payment(ctx, subject, time.UnixMilli(file.Sections().NotAfter), ReadOptions{}, paid)
+		return c.payment(ctx, sought{Subject: subject, wanted: paid}, time.UnixMilli(file.Sections().NotAfter), ReadOptions{})
 	}
 	use, err := c.Reference(ctx, subject.Account, subject.Reference, ReadOptions{})
 	if err != nil {

@@ -39,9 +39,9 @@ func findRow[G comparable](ctx context.Context, c *Client, account format.Addres
 		}
 	}
 	if c.verifier.book.At(c.Height()).Format < genesis.Format4 {
-		a, agreement, err := agreeOnAccount(ctx, c, format.Subject{Account: account}, o, func(a rowAnswer) G { return gistOf(a.of(account)) })
+		a, ground, err := agreeOnAccount(ctx, c, format.Subject{Account: account}, o, func(a rowAnswer) G { return gistOf(a.of(account)) })
 		if err != nil || c.verifier.book.At(a.height).Format < genesis.Format4 {
-			return a, agreement, err
+			return a, ground.agreement(), err
 		}
 	}
 	o.MinHeight = max(o.MinHeight, c.Height())

@@ -39,7 +39,30 @@ func (t *testimony) add(r *router, endpoint int) {
 func (t *testimony) convincing(r *router) bool {
 	r.weights.RLock()
 	defer r.weights.RUnlock()
-	return t.era == r.era && t.power > r.totalPower/3
+	return t.era == r.era && hearing{total: r.totalPower}.includesHonest(t.power)
+}
+
+// weight returns the witnesses' power, which is none once the validators have changed.
+func (t *testimony) weight(r *router) int64 {
+	r.weights.RLock()
+	defer r.weights.RUnlock()
+	if t.era != r.era {
+		return 0
+	}
+	return t.power
+}
+
+// reach returns the power of the validators that have an endpoint.
+func (r *router) reach() (power int64) {
+	r.weights.RLock()
+	defer r.weights.RUnlock()
+	counted := map[int]bool{}
+	for i := range r.members {
+		if m := &r.members[i]; !counted[m.validator] {
+			power, counted[m.validator] = power+m.power, true
+		}
+	}
+	return power
 }
 
 // unanimous reports whether there is nobody left to ask.

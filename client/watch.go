@@ -282,16 +282,16 @@ func (w *watch) staff(ctx context.Context, digest []byte, now time.Time) {
 // verdict returns the activity of the height, once that is established.
 func (w *watch) verdict(entries []WatchedEntry, digest []byte) *Activity {
 	backs := func(f *feed) bool { return w.backs(f, digest) }
-	activity := &Activity{Height: math.MaxUint64, Entries: entries, Agreement: OfAThird}
-	switch {
-	case w.first(func(f *feed) bool { return f.full && f.hasSpoken() }) == nil: // Only a certificate shows that there is such a height.
-		return nil
-	case w.weightOf(backs).convincing(w.router):
-	case !w.isOwedAThird() && w.first(func(f *feed) bool { return !backs(f) && !f.excused }) == nil:
-		activity.Agreement = OfEndpoints
-	default:
+	if w.first(func(f *feed) bool { return f.full && f.hasSpoken() }) == nil { // Only a certificate shows that there is such a height.
 		return nil
 	}
+	backing := w.weightOf(backs)
+	h := w.hearingOf(backing, backing)
+	h.opposed = w.first(func(f *feed) bool { return !backs(f) && !f.excused }) != nil
+	if h.basis() == unconfirmed {
+		return nil
+	}
+	activity := &Activity{Height: math.MaxUint64, Entries: entries, Agreement: h.basis().agreement()}
 	for _, f := range w.feeds {
 		if backs(f) {
 			activity.Height = min(activity.Height, max(f.word.emptyThrough(), w.height))

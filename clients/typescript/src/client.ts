@@ -1,5 +1,5 @@
 import { shelf } from "#platform";
-import { Lapsed, OtherPayment, proven, reasonOf, Refused, Unanswered, Unpaid, Unsettled, wellFormed } from "./errors.js";
+import { AlreadyPaid, Lapsed, OtherPayment, proven, reasonOf, Refused, Unanswered, Unpaid, Unsettled, wellFormed } from "./errors.js";
 import { concat, empty, equal, hash, hex, unhex, utf8 } from "./format/bytes.js";
 import type { Charter, Genesis } from "./format/genesis.js";
 import { chargeOf, openingsOf, priceOf, rowsNeeded } from "./format/price.js";
@@ -8,14 +8,16 @@ import { type Account, decodeRow, hasUsed } from "./format/row.js";
 import { assemble, type Body, decodeTransaction, doTheSame, encodeBody, expiryOf, type Leg, leg, maxKeyBytes, maxLegs, memoBytes, type SignedTransaction } from "./format/transaction.js";
 import type { Address } from "./format/values.js";
 import { Outcome_Status, Step_Kind } from "./gen/megablock/api/v1/api_pb.js";
+import { isAtLeast } from "./net/belief.js";
 import { callMs, Chain } from "./net/chain.js";
 import { type Fate, Fates } from "./net/fates.js";
-import { completePage, findAbsence, findNewest, type Page, type Paging, readPage } from "./net/histories.js";
+import { completePage, type Page, type Paging, readPage } from "./net/histories.js";
 import { type Access, type Endpoint, explain, type Node } from "./net/node.js";
-import { findPayment, type Payment } from "./net/payments.js";
+import { findForgotten, findPayment, hasApplied, type Payment } from "./net/payments.js";
 import { type Hearsay, leads, poll } from "./net/poll.js";
 import { revoke } from "./net/revoke.js";
 import { type Limits, NotYet, Router } from "./net/router.js";
+import { findNewest, findUse } from "./net/search.js";
 import { Sender } from "./net/sender.js";
 import { after, idle, sleep } from "./net/timers.js";
 import { type Activity, Watch } from "./net/watch.js";
@@ -149,6 +151,11 @@ export class Client {
     await this.#needFormat(3, "one leg cannot be held to its notAfter until the council raises the format: send it without times", limits);
   }
 
+  async #checkUnpaid(body: Body, limits: Limits): Promise<void> {
+    const entry = body.once && (await this.#persist((signal) => findForgotten(this.#chain, body, signal), limits));
+    if (entry) throw new AlreadyPaid(entry);
+  }
+
   async #needFormat(format: number, otherwise: string, limits: Limits): Promise<void> {
     if (this.charter.format >= format) return;
     await this.sync(limits); // It may have risen.
@@ -240,6 +247,7 @@ export class Client {
     const { parties, sender, reference } = transaction.body;
     try {
       await this.#checkTimes(transaction.body, left());
+      await this.#checkUnpaid(transaction.body, left());
       return await this.#inTurn(parties.at(0)?.account ?? sender, reference, left(), () => this.#sender.send(transaction, left().timeoutMs ?? 0, signal));
     } catch (error) {
       throw (error instanceof Lapsed || error instanceof Unsettled) && error.id === transaction.id ? error : new Unsettled(transaction.id, bytes, error);
@@ -256,6 +264,7 @@ export class Client {
     const settle = async () => {
       for (let signings = 1; ; signings++) {
         const signed = await this.sign(transaction, { timeoutMs: left(), signal });
+        await this.#checkUnpaid(signed.body, { timeoutMs: left(), signal });
         if (left() === 0) throw notSentWithin(timeoutMs);
         await onSigned?.(signed);
         try {
@@ -284,9 +293,16 @@ export class Client {
     const { once, times } = body;
     wellFormed(once && times, "the transaction has no idempotency key: give it `once`");
     const left = limitsFrom({ timeoutMs, signal });
-    const copy = await this.submit(transaction, { timeoutMs, signal, onSigned: (signed) => ((body = signed.body), onSigned?.(signed)) });
+    const copy = await this.submit(transaction, { timeoutMs, signal, onSigned: (signed) => ((body = signed.body), onSigned?.(signed)) })
+      .catch((error: unknown) => (error instanceof AlreadyPaid ? error : Promise.reject(error)));
+    if (copy instanceof AlreadyPaid) return { state: "paid", entry: copy.entry, used: false, waits: false };
     const [account, own] = [body.parties[0]?.account ?? body.sender, { transaction: body, receipt: copy }];
-    if (belongs({ account, key: once.key }, own)) return { state: copy.outcome.status === "applied" ? "paid" : "not paid", entry: own, used: true, waits: false, copy };
+    if (belongs({ account, key: once.key }, own)) {
+      // It may have been rejected only because an earlier copy, whose key is forgotten, has spent the money.
+      const paid = hasApplied(own) ? own : await this.#findApplied({ account, key: once.key }, left());
+      if (paid && !doTheSame(body, paid.transaction)) throw new OtherPayment(paid.receipt.id);
+      return { state: paid ? "paid" : "not paid", entry: paid ?? own, used: true, waits: false, copy };
+    }
     for (;;) {
       const found = await this.payment(account, { key: once.key, deadline: new Date(Number(times.notAfter)) }, left());
       if (found.entry && found.state === "paid" && !doTheSame(body, found.entry.transaction)) throw new OtherPayment(found.entry.receipt.id);
@@ -294,6 +310,12 @@ export class Client {
       const pauseMs = watchHeights * this.#chain.intervalMs;
       if ((left().timeoutMs ?? 0) <= pauseMs || !(await sleep(pauseMs, signal))) throw new Unanswered("the payment is ordered, and waits for its application");
     }
+  }
+
+  /** The transaction that has applied with a key. A sponsor that may not read the payer's history finds none. */
+  async #findApplied(subject: Subject, limits: Limits): Promise<Entry | undefined> {
+    const unlessBarred = (error: unknown) => (error instanceof Refused && error.code === "OUT_OF_SCOPE" ? undefined : Promise.reject(error));
+    return this.#persist((signal) => findUse(this.#chain, subject, { wanted: hasApplied }, signal).then(({ entry }) => entry, unlessBarred), limits);
   }
 
   /**
@@ -306,10 +328,10 @@ export class Client {
     return this.#payment(subject, BigInt(deadline.getTime()), limits);
   }
 
-  async #payment(subject: { account: Address; key: Uint8Array }, deadline: bigint, limits: Limits, isPayment?: (user: Body) => boolean): Promise<Payment> {
+  async #payment(subject: { account: Address; key: Uint8Array }, deadline: bigint, limits: Limits, file?: Body): Promise<Payment> {
     await this.#refresh(limits);
     const timeAt = async (height: number) => (await this.roots({ ...limits, height })).time;
-    return this.#persist((signal) => findPayment(this.#chain, subject, deadline, timeAt, signal, isPayment), limits);
+    return this.#persist((signal) => findPayment(this.#chain, subject, deadline, timeAt, signal, file), limits);
   }
 
   /**
@@ -321,7 +343,7 @@ export class Client {
     const [left, { body }] = [limitsFrom({ timeoutMs, signal }), proposal];
     const pauseMs = watchHeights * this.#chain.intervalMs;
     return revoke(body, revocation.body, {
-      payment: (subject, deadline) => this.#payment(subject, deadline, left(), (user) => doTheSame(body, user)),
+      payment: (subject, deadline) => this.#payment(subject, deadline, left(), body),
       reference: (account, reference) => this.reference(account, reference, left()),
       send: () => this.submit({ key, cosigners: [key, ...cosigners], proposal: revocation }, left()),
       pause: async () => (left().timeoutMs ?? 0) > pauseMs && sleep(pauseMs, signal),
@@ -530,7 +552,9 @@ export class Client {
       async (node, signal) => [node, await readPage(this.#chain, node, subject, options, signal)] as const);
     // The next page comes from elsewhere, or one node could keep its reader paging for ever.
     if (page.entries.length === 0 && !page.done) this.#chain.router.blame(node, new Unanswered("the page is empty"));
-    return this.#persist((signal) => completePage(this.#chain, node, subject, options, page, signal), left());
+    const completed = await this.#persist((signal) => completePage(this.#chain, node, subject, options, page, signal), left());
+    if (completed instanceof Refused) throw completed;
+    return completed;
   }
 
   /**
@@ -573,8 +597,9 @@ export class Client {
     const used = (await find(true)) ?? (await this.#findRejection(account, reference, limits));
     if (used) return used;
     const subject = { account, reference };
-    if (this.#chain.router.isOwedAThird && await this.#persist((signal) => agreeOnAccount(this.#chain, subject, (reply) => reply.settled, signal), limits)) {
-      const { entry, since } = await this.#persist((signal) => findAbsence(this.#chain, subject, signal), limits);
+    const { gist: isSettled, basis } = await this.#persist((signal) => agreeOnAccount(this.#chain, subject, (reply) => reply.settled, signal), limits);
+    if (isSettled && isAtLeast(basis, "archive")) {
+      const { entry, since } = await this.#persist((signal) => findUse(this.#chain, subject, {}, signal), limits);
       if (entry) return entry;
       if (since) throw new Unpaid(reference, since);
     }

@@ -1,4 +1,5 @@
 import { ErrorCode, type Error as Detail } from "./gen/megablock/api/v1/error_pb.js";
+import type { Entry } from "./verify/history.js";
 
 /** Bytes or arguments that break the encoding's rules. */
 export class Malformed extends Error {
@@ -57,6 +58,15 @@ export class OtherPayment extends Error {
   }
 }
 
+/** A transaction was not sent, because the same payment has been made with its idempotency key, and the network has forgotten that or is about to. */
+export class AlreadyPaid extends Error {
+  override name = "AlreadyPaid";
+
+  constructor(readonly entry: Entry) {
+    super(`the idempotency key has paid already, by transaction ${entry.receipt.id} with an earlier deadline`);
+  }
+}
+
 /** A transaction was sent, and may yet settle, even if the cause is a refusal. Send the same bytes again, or ask for its receipt: do not sign anew. */
 export class Unsettled extends Error {
   override name = "Unsettled";
@@ -87,7 +97,7 @@ export class UpgradeNeeded extends Error {
 /** Why a signal has ended a call. If that is an error of this client, it is another call's verdict, and only its text is kept. */
 export function reasonOf(signal?: AbortSignal): unknown {
   const reason: unknown = signal?.reason;
-  const isVerdict = [Malformed, Forged, Refused, Unanswered, OtherPayment, Unsettled, Lapsed, UpgradeNeeded].some((verdict) => reason instanceof verdict);
+  const isVerdict = [AlreadyPaid, Malformed, Forged, Refused, Unanswered, OtherPayment, Unsettled, Lapsed, UpgradeNeeded].some((verdict) => reason instanceof verdict);
   return isVerdict ? new DOMException(`the call was aborted (${String(reason)})`, "AbortError") : reason;
 }
 

@@ -1,6 +1,6 @@
 // The guide is docs/use/guide-typescript.md.
 export { Client, type Config, type HistoryOptions, type ReadOptions, type Revoking, type SubmitOptions, type Timeline } from "./client.js";
-export { Forged, Forked, Lapsed, Malformed, OtherPayment, Refused, Unanswered, Unpaid, Unsettled, UpgradeNeeded } from "./errors.js";
+export { AlreadyPaid, Forged, Forked, Lapsed, Malformed, OtherPayment, Refused, Unanswered, Unpaid, Unsettled, UpgradeNeeded } from "./errors.js";
 export { hex, textOf } from "./format/bytes.js";
 export { type Charter, type Genesis, parseGenesis, type Validator } from "./format/genesis.js";
 export { type KeyKind, PublicKey } from "./format/public_key.js";

@@ -10,6 +10,7 @@ import { readPath } from "../src/format/merkle.js";
 import { decodeManifest, decodeOutputs, decodeReceipt, encodeLapse, hasOutputs, nodePart, resultsRoot } from "../src/format/results.js";
 import { type Body, decodeTransaction, expiryOf, Feed, keyLifeOf, leg, Policy, sealed } from "../src/format/transaction.js";
 import { Address, encodeCall, parseCall, showCall } from "../src/format/values.js";
+import { basisOf, persistenceOf } from "../src/net/belief.js";
 import * as web from "../src/platform/web.js";
 import { application } from "../src/schema.js";
 import { actingFor, draft, Key, Proposal, signTogether, type Terms } from "../src/signing.js";
@@ -175,4 +176,15 @@ test("a schema's lists, booleans and integers", () => {
   assert.deepEqual(app.events({ values: [empty], events: [call] }), [{ name: "set", fields: { lots } }]);
   // @ts-expect-error A number may have been rounded, so only a bigint is taken.
   assert.throws(() => app.methods.set({ lots: [{ delta: 1, open: true }] }), /"delta" is of type integer/);
+});
+
+test("whom to believe, as the Go client decides it", () => {
+  const cases = readFileSync(new URL("../../../../client/testdata/belief.txt", import.meta.url), "utf8").split("\n").filter((line) => line.includes(" -> "));
+  assert.ok(cases.length > 0);
+  for (const [given, want] of cases.map((line) => line.split(" -> "))) {
+    const words = given.split(" ");
+    const [total, reach, heard, backing] = words.splice(0, 4).map(BigInt);
+    const hearing = { total, reach, heard, backing, ...Object.fromEntries(words.map((fact) => [fact, true])) };
+    assert.equal(`${basisOf(hearing)} ${persistenceOf(hearing)}`, want, given);
+  }
 });

@@ -1,5 +1,5 @@
 // Puts one question to each node of a Go test, or to its whole network, and prints the answers. See internal/base/typescripttest.
-import { empty, hex } from "../src/format/bytes.js";
+import { empty, hex, textOf } from "../src/format/bytes.js";
 import { decodeReceipt } from "../src/format/results.js";
 import { expiryOf } from "../src/format/transaction.js";
 import { Address, Client, Forged, Key, leg, Malformed, parseGenesis, Proposal, UpgradeNeeded } from "../src/index.js";
@@ -94,6 +94,13 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
   },
   schema: (application: string) => client().schema(application),
   history: (account: string, cursor: string) => client().history({ account: new Address(bytes(account)) }, { cursor }),
+  keysFrom: async (account: string, cursor: string, urls?: string[], c: Client = clientOf(urls) ?? client()) => {
+    const keys = [];
+    for (let page; !page?.done; keys.push(...page.entries.flatMap(({ transaction: { once } }) => (once ? [textOf(once.key)] : [])))) {
+      page = await c.history({ account: new Address(bytes(account)) }, { cursor: page?.next ?? cursor, ...patient });
+    }
+    return keys;
+  },
   wholeHistory: async (account: string, newestFirst: boolean, limit: number, c: Client = client()) => {
     const references = [];
     for (let page; !page?.done; references.push(...page.entries.map((entry) => Number(entry.transaction.reference ?? 0)))) {
@@ -103,7 +110,8 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
   },
   reference: async (account: string, reference: number, timeoutMs: number = patient.timeoutMs, urls?: string[]) =>
     (await (clientOf(urls) ?? client()).reference(new Address(bytes(account)), BigInt(reference), { timeoutMs }))?.receipt.outcome.status ?? "none",
-  payment: async (account: string, key: string, deadline: number) => (await client().payment(new Address(bytes(account)), { key, deadline: new Date(deadline) }, patient)).state,
+  payment: async (account: string, key: string, deadline: number, urls?: string[]) =>
+    (await (clientOf(urls) ?? client()).payment(new Address(bytes(account)), { key, deadline: new Date(deadline) }, patient)).state,
   pay: async (application: string, key: string, deadline: number) => {
     const { state, entry, copy } = await client().pay({ key: new Key(new Uint8Array(32)), legs: [{ application, call: empty }], once: { key, deadline: new Date(deadline) } });
     return [state, entry?.receipt.id, copy?.outcome.status];

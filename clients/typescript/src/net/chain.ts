@@ -10,6 +10,7 @@ import { ErrorCode, ErrorSchema } from "../gen/megablock/api/v1/error_pb.js";
 import { type Certificate, digestOf, verifyCertificate } from "../verify/certificate.js";
 import { holderSignedExpiry, verifySignatures } from "../verify/history.js";
 import { type Receipt, type Verifier, verifyReceipt } from "../verify/verifier.js";
+import { basisOf, mayDoWithFewer } from "./belief.js";
 import { explain, type Node } from "./node.js";
 import { Past } from "./past.js";
 import { Rivals } from "./rivals.js";
@@ -180,8 +181,9 @@ export class Chain {
     const awaited = new Set(nodes.filter((node) => node.silentUntil <= performance.now())); // One that is avoided for showing another must still be heard.
     const standing = () => {
       if (other.length > 0) return "contradicted";
-      if (router.isOwedAThird && !router.includesHonest(heard)) return "unheard";
-      return same.some((node) => router.isArchive(node)) || (!router.isOwedAThird && heard.length === same.length) ? "trusted" : "unshown";
+      const hearing = { ...router.hearingOf(same, heard), backed: true }; // The node that has sent it does.
+      if (!mayDoWithFewer(hearing)) return "unheard";
+      return basisOf(hearing) === "unconfirmed" ? "unshown" : "trusted";
     };
     return new Promise((resolve) => void Promise.all(nodes.map(async (node) => {
       try {

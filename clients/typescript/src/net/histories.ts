@@ -1,11 +1,14 @@
-// Pages of histories, and the search for a reference among all nodes.
-import { proven, Unanswered } from "../errors.js";
+// Pages of histories. Each entry has a proof, and what a page leaves out has none, so other nodes are asked for the same stretch.
+import { create } from "@bufbuild/protobuf";
+import { proven, Refused } from "../errors.js";
 import type { Place } from "../format/results.js";
 import { decodeTransaction, memoBytes } from "../format/transaction.js";
+import { ErrorCode, ErrorSchema } from "../gen/megablock/api/v1/error_pb.js";
 import { cursorOf, type Entry, order, placeOf, type Subject, verifyPage } from "../verify/history.js";
+import { basisOf } from "./belief.js";
 import { callMs, type Chain } from "./chain.js";
 import { explain, type Node } from "./node.js";
-import { vouch } from "./witnesses.js";
+import { Depths, vouch } from "./witnesses.js";
 
 const defaultLimit = 20;
 
@@ -16,7 +19,7 @@ export interface Page {
   done: boolean;
   oldestHeight: number;
   height: number;
-  /** Whether those nodes hold over a third of the power. */
+  /** Whether those nodes hold over a third of the power. If not, they are a named archive, or all of endpoints that hold too little to be sure of more. */
   confirmed: boolean;
 }
 
@@ -48,71 +51,92 @@ export async function readPage(chain: Chain, node: Node, subject: Subject, pagin
   return { entries, next: reply.next, done: reply.done, oldestHeight: Number(reply.oldestHeight), height: Number(reply.height), confirmed: false };
 }
 
-/** Adds to a node's page the entries that witnesses show in its stretch, and ends it earlier if they are then too many. */
-export async function completePage(chain: Chain, source: Node, subject: Subject, { cursor, newestFirst, limit }: Paging, page: Page, signal: AbortSignal): Promise<Page> {
-  const most = limit || defaultLimit;
-  const compare = (a: Place, b: Place) => (newestFirst ? order(b, a) : order(a, b));
-  const side = ({ receipt }: Entry, far: boolean): Place => ({ ...receipt, index: receipt.index + Number(far !== Boolean(newestFirst)) });
-  // A page that ends with the oldest height says that nothing follows.
-  const spans = (place: Place) => compare(place, placeOf(page.next)) < 0 || (newestFirst && page.done);
-  const from = newestFirst && placeOf(cursor || "0").height === 0 ? String(page.height + 1) : cursor;
-  const shown = new Map(page.entries.map((entry) => [cursorOf(entry.receipt), entry]));
-  const confirmed = await vouch(chain.router, source, async (node) => {
-    for (let [at, count] = [from, 0]; ; ) {
-      const { entries, next, done } = await readPage(chain, node, subject, { cursor: at, newestFirst, limit }, signal, callMs);
-      for (const entry of entries) if (spans(side(entry, false))) shown.set(cursorOf(entry.receipt), entry);
-      if (done || (count += entries.length) > most || !spans(placeOf((at = next)))) return;
+/** Whether paging begins with the oldest height, or with the newest. */
+const isOpen = (cursor?: string) => placeOf(cursor || "0").height === 0;
+
+/** The height at which a page has met the oldest that its node keeps, or else 1. */
+function depthOf({ cursor, newestFirst }: Paging, { done, next, oldestHeight }: Page): number {
+  if (newestFirst) return done ? placeOf(next).height : 1;
+  return isOpen(cursor) ? Math.max(oldestHeight, 1) : 1;
+}
+
+/** The heights and places of a page, in the order of its query. */
+class Stretch {
+  readonly #shown: Map<string, Entry>;
+  readonly #most: number;
+
+  constructor(private readonly paging: Paging, private readonly page: Page) {
+    this.#shown = new Map(page.entries.map((entry) => [cursorOf(entry.receipt), entry]));
+    this.#most = paging.limit || defaultLimit;
+  }
+
+  /** Notes a witness's entries, and returns the height from which on it has shown all. One that has pruned the start is asked for the rest. */
+  async hear(read: (paging: Paging) => Promise<Page>): Promise<number> {
+    for (let [paging, count, since] = [this.paging, 0, 1]; ; ) {
+      const page = await read(paging).catch((error: unknown) => prunedUpTo(error, placeOf(paging.cursor || "0").height));
+      if (typeof page === "number") since = page;
+      else {
+        for (const entry of page.entries) if (this.#spans(this.#side(entry, false))) this.#shown.set(cursorOf(entry.receipt), entry);
+        [since, count] = [Math.max(since, depthOf(paging, page)), count + page.entries.length];
+      }
+      const [cursor, done] = typeof page === "number" ? [String(page), paging.newestFirst] : [page.next, page.done];
+      if (done || count > this.#most || !this.#spans(placeOf(cursor))) return since;
+      paging = { ...paging, cursor };
     }
-  }, signal);
-  if (shown.size === page.entries.length) return { ...page, confirmed };
-  const entries = [...shown.values()].sort((a, b) => compare(a.receipt, b.receipt)).slice(0, most);
-  const [end, cut] = [side(entries[entries.length - 1], true), shown.size > most];
-  const next = cut || compare(end, placeOf(page.next)) > 0 ? cursorOf(end) : page.next;
-  return { ...page, entries, next, done: page.done && !cut, oldestHeight: Math.min(page.oldestHeight, entries[0].receipt.height, end.height), confirmed };
-}
+  }
 
-/**
- * Asks all nodes for a subject's newest entry. That there is none takes the word of every node, or else
- * of over a third of the power and of every node without power, since that may be the only archive.
- * If it is known that there was one, it `awaitsAll`, since a validator may be the archive too.
- */
-export function findNewest(chain: Chain, subject: Subject, awaitsAll: boolean, signal: AbortSignal): Promise<Entry | undefined> {
-  const { router } = chain;
-  const [{ nodes }, lacking] = [router, new Set<Node>()];
-  const followers = nodes.filter((node) => !router.validatorsOf([node]).some((v) => v.power > 0n));
-  return new Promise((resolve, reject) => {
-    let cause: unknown;
-    const isDenied = () => lacking.size === nodes.length || (router.includesHonest(lacking) && followers.every((follower) => lacking.has(follower)));
-    const search = async (node: Node) => {
-      const { entry } = await searchNode(chain, node, subject, signal);
-      if (entry) return resolve(entry);
-      lacking.add(node);
-      if (!awaitsAll && isDenied()) resolve(undefined);
-    };
-    void Promise.all(nodes.map((node) => search(node).catch((error: unknown) => signal.aborted || router.blame(node, (cause = explain(error))))))
-      .then(() => (isDenied() ? resolve(undefined) : reject(new Unanswered(`only ${lacking.size} of ${nodes.length} nodes say that there is none: ${String(cause)}`, { cause }))));
-  });
-}
+  /** The page with all that was shown. It ends earlier if that is too much. */
+  get merged(): Page {
+    const { page } = this;
+    if (this.#shown.size === page.entries.length) return page;
+    const entries = [...this.#shown.values()].sort((a, b) => this.#compare(a.receipt, b.receipt)).slice(0, this.#most);
+    const [end, cut] = [this.#side(entries[entries.length - 1], true), this.#shown.size > this.#most];
+    const next = cut || this.#compare(end, placeOf(page.next)) > 0 ? cursorOf(end) : page.next;
+    return { ...page, entries, next, done: page.done && !cut, oldestHeight: Math.min(page.oldestHeight, entries[0].receipt.height, end.height) };
+  }
 
-/** A subject's newest entry at one node that is wanted, or else the height from which that has searched without a gap. */
-async function searchNode(chain: Chain, node: Node, subject: Subject, signal: AbortSignal, wanted: (entry: Entry) => boolean = () => true): Promise<{ entry?: Entry; since: number }> {
-  for (let page: Page | undefined, since = 1; ; ) {
-    page = await readPage(chain, node, subject, { cursor: page?.next, newestFirst: true, limit: 1 }, signal, callMs);
-    since = Math.max(since, page.oldestHeight); // It may have filled a gap that the search has passed.
-    const entry = page.entries.find(wanted);
-    if (page.done || entry) return { entry, since };
+  /** The height from which on that needs its witnesses. Where it meets the oldest height, they need only keep that of its other end. */
+  get mustConfirm(): number {
+    const [{ cursor = "", newestFirst }, { done, next }] = [this.paging, this.merged];
+    return placeOf((newestFirst && !done) || isOpen(cursor) ? next : cursor).height;
+  }
+
+  #compare(a: Place, b: Place): number {
+    return this.paging.newestFirst ? order(b, a) : order(a, b);
+  }
+
+  #side({ receipt }: Entry, far: boolean): Place {
+    return { ...receipt, index: receipt.index + Number(far !== Boolean(this.paging.newestFirst)) };
+  }
+
+  /** A page that ends with the oldest height says that nothing follows. */
+  #spans(place: Place): boolean {
+    return this.#compare(place, placeOf(this.page.next)) < 0 || Boolean(this.paging.newestFirst && this.page.done);
   }
 }
 
-/** A subject's newest wanted entry. Or else any other, and the first height from which over a third of the power has searched in vain, if so many answer. */
-export function findAbsence(chain: Chain, subject: Subject, signal: AbortSignal, wanted: (entry: Entry) => boolean = () => true): Promise<{ entry?: Entry; other?: Entry; since?: number }> {
-  const heard: { node: Node; since: number }[] = [];
-  let other: Entry | undefined;
-  const agreed = () => heard.sort((a, b) => a.since - b.since).find((_, i) => chain.router.includesHonest(heard.slice(0, i + 1).map(({ node }) => node)))?.since;
-  return new Promise((resolve) => void Promise.allSettled(chain.router.nodes.map(async (node) => {
-    const { entry, since } = await searchNode(chain, node, subject, signal, (seen) => wanted(seen) || ((other ??= seen), false));
-    if (entry) return resolve({ entry });
-    heard.push({ node, since });
-    if (agreed() === 1) resolve({ other, since: 1 });
-  })).then(() => resolve({ other, since: agreed() })));
+/** The oldest height of a node that has refused a lower one as pruned. It throws any other error again. */
+function prunedUpTo(error: unknown, asked: number): number {
+  const failure = explain(error);
+  if (failure instanceof Refused && failure.code === "PRUNED" && failure.detail.oldestHeight > asked) return Number(failure.detail.oldestHeight);
+  throw error;
+}
+
+/**
+ * Adds to a node's page the entries that witnesses show in its stretch. It gives a refusal unless they confirm all of that.
+ * Only a page that asks for the oldest height is shortened instead, to the heights that enough of them keep.
+ */
+export async function completePage(chain: Chain, source: Node, subject: Subject, { cursor, newestFirst, limit }: Paging, first: Page, signal: AbortSignal): Promise<Page | Refused> {
+  const paging = { cursor: newestFirst && isOpen(cursor) ? String(first.height + 1) : cursor, newestFirst, limit };
+  const [stretch, depths] = [new Stretch(paging, first), new Depths(chain.router).set(source, depthOf(paging, first))];
+  await vouch(depths, () => stretch.mustConfirm, (node) => stretch.hear((rest) => readPage(chain, node, subject, rest, signal, callMs)), signal);
+  const [{ merged: page, mustConfirm }, since = Infinity, start] = [stretch, depths.confirmedSince("endpoints"), placeOf(paging.cursor || "0").height];
+  const confirmed = basisOf(depths.hearingFrom(Math.max(mustConfirm, since))) === "third";
+  if (since <= mustConfirm) return { ...page, oldestHeight: Math.max(page.oldestHeight, since), confirmed };
+  if (since <= (start || page.height + 1)) {
+    const entries = page.entries.filter(({ receipt }) => receipt.height >= since);
+    return { ...page, entries, next: String(since), done: Boolean(newestFirst) || since > page.height, oldestHeight: since, confirmed };
+  }
+  const message = `too few validators keep height ${start} to confirm the history, so ask only a node that you trust`;
+  return new Refused(create(ErrorSchema, { code: ErrorCode.PRUNED, message, oldestHeight: BigInt(since < Infinity ? since : 0) }));
 }

@@ -1,10 +1,11 @@
 // What has become of a keyed payment: docs/reference/signers.md.
-import { type Body, keyEndOf, leastKeepMinutes, maxKeyLifeMinutes, minuteMs } from "../format/transaction.js";
+import { type Body, doTheSame, isRevocation, keyEndOf, leastKeepMinutes, maxKeyLifeMinutes, minuteMs } from "../format/transaction.js";
 import type { Address } from "../format/values.js";
 import type { Entry } from "../verify/history.js";
 import type { Receipt } from "../verify/verifier.js";
+import { isAtLeast } from "./belief.js";
 import type { Chain } from "./chain.js";
-import { findAbsence } from "./histories.js";
+import { findUse } from "./search.js";
 import { agreeOnAccount } from "./witnesses.js";
 
 export interface Payment {
@@ -15,16 +16,16 @@ export interface Payment {
   state: "paid" | "not paid" | "open" | "unknown";
   /**
    * The transaction that used the key, with its verified receipt. One that is `not paid` has it if an application rejected it.
-   * Otherwise its evidence is the word of over a third of the power, given after the deadline, that it never ran.
+   * Otherwise its evidence is the word of over a third of the power or of a named archive, given after the deadline, that it never ran.
    */
   entry?: Entry;
   /** The network remembers the key. */
   used: boolean;
   /** A transaction with the key is ordered, and has no receipt yet. */
   waits: boolean;
-  /** Over a third of the power says that the key has paid nothing from this height on. */
+  /** Over a third of the power, or a named archive, says that the key has paid nothing from this height on. */
   unpaidSince?: number;
-  /** The receipt of what `pay` itself has sent. */
+  /** The receipt of what `pay` itself has sent, if anything. */
   copy?: Receipt;
 }
 
@@ -36,22 +37,38 @@ export const outlasts = (user: Body, deadline: bigint): boolean => keyEndOf(user
 /** Whether a transaction's use of its key shows that no other with some deadline has run, or can. */
 const excludes = (user: Body, deadline: bigint): boolean => outlasts(user, deadline) && (user.times?.notAfter ?? 0n) <= deadline + leastKeepMs;
 
+export const hasApplied = ({ receipt }: Entry): boolean => receipt.outcome.status === "applied";
+
+const paymentOf = (body: Body) => (entry: Entry) => hasApplied(entry) && doTheSame(body, entry.transaction);
+
+/** For so long a paid key must yet be remembered, for a copy to be sent. As a duplicate, that has it remembered for longer. */
+const orderingMarginMs = leastKeepMs / 2n;
+
+/** The payment that the network might let a transaction make again. A stored deadline is safe without this, so a search that fails finds none. */
+export async function findForgotten(chain: Chain, body: Body, signal: AbortSignal): Promise<Entry | undefined> {
+  const { once, times, parties, sender } = body;
+  if (!once || !times || isRevocation(body)) return;
+  const { entry } = await findUse(chain, { account: parties.at(0)?.account ?? sender, key: once.key }, { wanted: paymentOf(body), hurried: true }, signal);
+  return entry && !outlasts(entry.transaction, times.notAfter) && !outlasts(entry.transaction, BigInt(chain.verifier.time) + orderingMarginMs) ? entry : undefined;
+}
+
+/** Given a file, it takes no other payment with the key for that one. */
 export async function findPayment(
   chain: Chain, subject: { account: Address; key: Uint8Array }, deadline: bigint, timeAt: (height: number) => Promise<number>, signal: AbortSignal,
-  isPayment: (user: Body) => boolean = () => true,
+  file?: Body,
 ): Promise<Payment> {
   // No height orders a copy once it is closed, and while it is recent no key with that deadline has been forgotten.
-  const { used, settled, closed, recent } = await agreeOnAccount(chain, subject, ({ keyUsed, settled, timeUnixMs: time }) =>
+  const { gist: { used, settled, closed, recent }, basis } = await agreeOnAccount(chain, subject, ({ keyUsed, settled, timeUnixMs: time }) =>
     ({ used: keyUsed, settled, closed: time > deadline, recent: time > deadline && time <= deadline + leastKeepMs }), signal);
-  const { entry, other, since } = await findAbsence(chain, subject, signal, ({ receipt, transaction }) => receipt.outcome.status === "applied" && isPayment(transaction));
+  // A key that is free before its deadline has not paid with that deadline, so the state is known without any history.
+  const { entry, other, since } = await findUse(chain, subject, file ? { wanted: paymentOf(file) } : { wanted: hasApplied, hurried: !used && settled && !closed }, signal);
   if (entry) return { state: "paid", entry, used, waits: !settled };
   if (other && excludes(other.transaction, deadline)) return { state: "not paid", entry: other, used, waits: false };
   if (!settled) return { state: "open", entry: other, used, waits: true };
-  const unpaidSince = chain.router.isOwedAThird ? since : undefined;
+  const unpaidSince = isAtLeast(basis, "archive") ? since : undefined;
   const known = { entry: other, used, waits: false, unpaidSince };
   if (!closed) return { state: used && !other && unpaidSince !== 1 ? "unknown" : "open", ...known };
-  if (!unpaidSince) return { state: "unknown", ...known };
   const earliest = Number(deadline - BigInt(maxKeyLifeMinutes) * minuteMs);
-  const isUnpaid = (recent && !used) || unpaidSince === 1 || (await timeAt(unpaidSince).catch(() => Infinity)) < earliest;
+  const isUnpaid = (basis === "third" && recent && !used) || unpaidSince === 1 || (unpaidSince && (await timeAt(unpaidSince).catch(() => Infinity)) < earliest);
   return { state: isUnpaid ? "not paid" : "unknown", ...known };
 }

@@ -1,6 +1,7 @@
 // What an application computes has no proof, and changes from height to height. So over a third of the power must say the same of one height.
 import { Refused, Unanswered } from "../errors.js";
 import { equal } from "../format/bytes.js";
+import { basisOf, mayDoWithFewer } from "./belief.js";
 import { patienceMs } from "./chain.js";
 import { explain, type Node } from "./node.js";
 import type { Router } from "./router.js";
@@ -45,9 +46,10 @@ class Tally {
   close(): Verdict | Refused | undefined {
     const [{ router }, [side, rival], refusals] = [this, this.#sides, [...this.#refusals.values()]];
     if (!side || rival || refusals.some((refusal) => refusal.code !== "PRUNED")) return;
-    if (refusals.length === 0) return router.isOwedAThird ? undefined : { ...side.said, confirmed: false };
-    if (!this.exact || (router.isOwedAThird && !router.includesHonest(this.heard))) return;
-    if (side.nodes.some((node) => router.isArchive(node))) return { ...side.said, confirmed: false };
+    const hearing = router.hearingOf(side.nodes, this.heard);
+    if (hearing.lacking && (!this.exact || !mayDoWithFewer(hearing))) return;
+    if (basisOf(hearing) !== "unconfirmed") return { ...side.said, confirmed: false };
+    if (!hearing.lacking) return;
     const { detail } = refusals[0];
     return new Refused({ ...detail, message: `too few validators keep the height to confirm the answer, so ask only a node that you trust: ${detail.message}` });
   }

@@ -3,6 +3,7 @@ import { Forked, reasonOf, Refused, Unanswered, UpgradeNeeded, wellFormed } from
 import { powerOf, type Validator } from "../format/genesis.js";
 import { ErrorCode } from "../gen/megablock/api/v1/error_pb.js";
 import type { Verifier } from "../verify/verifier.js";
+import { type Hearing, isSureOfAThird } from "./belief.js";
 import { type Access, type Endpoint, explain, Node } from "./node.js";
 import { after } from "./timers.js";
 
@@ -96,7 +97,20 @@ export class Router {
   }
 
   areOwedAThird(nodes: Node[]): boolean {
-    return 3n * powerOf(this.validatorsOf(nodes)) > 2n * powerOf(this.verifier.charterAt(this.verifier.height).validators);
+    return isSureOfAThird({ total: this.#totalPower }, powerOf(this.validatorsOf(nodes)));
+  }
+
+  get #totalPower(): bigint {
+    return powerOf(this.verifier.charterAt(this.verifier.height).validators);
+  }
+
+  /** Weighs the nodes that back a claim, and all that have had their say. It takes the others among those for lacking. */
+  hearingOf(backing: Node[], heard: Node[] = backing, awaited: Node[] = []): Hearing {
+    const [power, isArchive] = [(nodes: Node[]) => powerOf(this.validatorsOf(nodes)), (node: Node) => this.isArchive(node)];
+    return {
+      total: this.#totalPower, reach: power(this.nodes), heard: power(heard), backing: power(backing), backed: backing.length > 0, archived: backing.some(isArchive),
+      lacking: heard.length > backing.length, awaited: awaited.length > 0, archiveAwaited: awaited.some(isArchive),
+    };
   }
 
   /** Whether the client's user has named a node that no known charter has given a validator. */

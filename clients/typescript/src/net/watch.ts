@@ -10,6 +10,7 @@ import type { HistoryEntry, WatchResponse } from "../gen/megablock/api/v1/api_pb
 import type { Certificate } from "../verify/certificate.js";
 import { accountsOf, type Entry, order } from "../verify/history.js";
 import { verifyReceipt } from "../verify/verifier.js";
+import { basisOf } from "./belief.js";
 import type { Chain } from "./chain.js";
 import { explain, type Node } from "./node.js";
 import type { Limits } from "./router.js";
@@ -98,11 +99,11 @@ export class Watch {
       const backs = ({ word, full }: Feed) => word !== undefined && (full || equal(word.height > this.height ? empty : word.digest, digest));
       this.#staff((feed) => overdueMs(feed) >= 0, backs, now);
       const backing = this.#feeds.filter(backs);
-      const confirmed = router.includesHonest(backing.map((feed) => feed.node));
+      const basis = basisOf({ ...router.hearingOf(backing.map((feed) => feed.node)), opposed: this.#feeds.some((feed) => !backs(feed) && overdueMs(feed) < excuseMs) });
       // Only a certificate shows that there is such a height.
-      if (backing.some((feed) => feed.full) && (confirmed || (!router.isOwedAThird && this.#feeds.every((feed) => backs(feed) || overdueMs(feed) >= excuseMs)))) {
+      if (backing.some((feed) => feed.full) && basis !== "unconfirmed") {
         this.#lagMs = Math.min(Math.max(0, this.#lagMs + now - (heardAt ?? now) - intervalMs), patienceMs);
-        return this.#moveOn({ height: entries.length > 0 ? this.height : Math.max(this.height, Math.min(...backing.map(emptyThrough))), entries, confirmed });
+        return this.#moveOn({ height: entries.length > 0 ? this.height : Math.max(this.height, Math.min(...backing.map(emptyThrough))), entries, confirmed: basis === "third" });
       }
       if (now - began >= timeoutMs) throw new Unanswered(`height ${this.height} was not established within ${timeoutMs} ms`, { cause: [...failures.values()].at(-1) });
       await new Promise<void>((wake) => {

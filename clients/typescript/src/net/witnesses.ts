@@ -2,48 +2,75 @@
 import { Refused, Unanswered } from "../errors.js";
 import type { Address } from "../format/values.js";
 import type { GetAccountResponse } from "../gen/megablock/api/v1/charter_pb.js";
-import { callMs, type Chain } from "./chain.js";
+import { type Basis, basisOf, type Hearing, isAtLeast, mayDoWithFewer, persistenceOf } from "./belief.js";
+import { callMs, type Chain, patienceMs } from "./chain.js";
 import { explain, type Node } from "./node.js";
 import type { Router } from "./router.js";
 
 const hedgeMs = 500;
 
-/**
- * Asks nodes until those that have answered, with the source, hold over a third of the power, and then resolves with true.
- * It settles for less once it has heard all that it can reach, since some may have pruned what only an archive keeps.
- */
-export function vouch(router: Router, source: Node, ask: (node: Node) => Promise<void>, signal: AbortSignal): Promise<boolean> {
+/** For each node that has had its say, the first height from which on it has shown all of a history. That is `Infinity` if it vouches for none. */
+export class Depths extends Map<Node, number> {
+  constructor(readonly router: Router) {
+    super();
+  }
+
+  reaching(height: number): Node[] {
+    return [...this].filter(([, since]) => since <= height).map(([node]) => node);
+  }
+
+  /** Weighs the claim that all has been shown from some height on. */
+  hearingFrom(height: number, awaited?: Node[]): Hearing {
+    return this.router.hearingOf(this.reaching(height), [...this.keys()], awaited);
+  }
+
+  /** The first height from which on that claim has at least some basis. */
+  confirmedSince(least: Basis): number | undefined {
+    return [...new Set(this.values())].sort((a, b) => a - b).find((height) => height < Infinity && isAtLeast(basisOf(this.hearingFrom(height)), least));
+  }
+}
+
+/** Asks further nodes for their depths, for as long as that may confirm a history from some height on. It rejects if too few answer. */
+export function vouch(depths: Depths, from: () => number, ask: (node: Node) => Promise<number>, signal: AbortSignal): Promise<void> {
+  const { router } = depths;
   const avoided = (node: Node) => node.avoidedUntil > performance.now();
-  const unasked = router.nodes.filter((node) => node !== source).sort((a, b) => Number(avoided(a)) - Number(avoided(b)) || a.roundTripMs - b.roundTripMs || 0);
-  const [backing, heard, open] = [[source], [source], new Set<Node>()];
-  let cause: unknown;
+  const unasked = router.nodes.filter((node) => !depths.has(node)).sort((a, b) => Number(avoided(a)) - Number(avoided(b)) || a.roundTripMs - b.roundTripMs || 0);
+  const open = new Set<Node>();
+  let [cause, over]: [unknown, boolean] = [undefined, false];
   let hedging: ReturnType<typeof setInterval> | undefined;
-  return new Promise<boolean>((resolve, reject) => {
+  let impatience: ReturnType<typeof setTimeout> | undefined;
+  return new Promise<void>((resolve, reject) => {
     const launch = () => {
       const node = unasked.shift();
       if (!node) return;
       open.add(node);
-      ask(node).then(() => (backing.push(node), heard.push(node)), (error: unknown) => {
+      ask(node).then((since) => over || depths.set(node, since), (error: unknown) => {
         cause = explain(error);
-        if (cause instanceof Refused && cause.code === "PRUNED") heard.push(node);
+        if (cause instanceof Refused && router.blamesRequest(cause)) depths.set(node, Infinity);
         else if (!signal.aborted) router.blame(node, cause);
-      }).finally(() => (open.delete(node), review()));
+      }).finally(() => (open.delete(node), over || review()));
+    };
+    const end = () => {
+      over = true;
+      if (mayDoWithFewer(depths.hearingFrom(from()))) resolve();
+      else reject(new Unanswered(`too few validators confirm the answer: ${String(cause)}`, { cause }));
     };
     const review = () => {
-      const left = [...open, ...unasked];
-      if (router.includesHonest(backing)) return resolve(true);
-      if (left.every(avoided) && (router.includesHonest(heard) || !router.isOwedAThird)) return resolve(false);
-      if (left.length === 0 || signal.aborted) return reject(new Unanswered(`too few validators confirm the answer: ${String(cause)}`, { cause }));
-      while (unasked.length > 0 && !router.includesHonest([...backing, ...open])) launch();
+      // Those that have failed lately are waited for only if the answer needs them.
+      const [left, hasBasis] = [[...open, ...unasked], basisOf(depths.hearingFrom(from())) !== "unconfirmed"];
+      const persistence = persistenceOf(depths.hearingFrom(from(), left.filter((node) => !hasBasis || !avoided(node))));
+      if (persistence === "stop" || left.length === 0 || signal.aborted) return end();
+      if (persistence === "briefly") impatience ??= setTimeout(end, patienceMs);
+      while (unasked.length > 0 && !router.includesHonest([...depths.reaching(from()), ...open])) launch();
     };
     hedging = setInterval(launch, hedgeMs);
     review();
-  }).finally(() => clearInterval(hedging));
+  }).finally(() => (clearInterval(hedging), clearTimeout(impatience)));
 }
 
 /** Whether an account's encoded row, which is empty if it has none, passes a test. */
 export const testRow = (chain: Chain, account: Address, test: (row: Uint8Array) => boolean, signal: AbortSignal): Promise<boolean> =>
-  agreeOnAccount(chain, { account }, ({ row }) => test(row), signal);
+  agreeOnAccount(chain, { account }, ({ row }) => test(row), signal).then(({ gist }) => gist);
 
 /**
  * The gist of what nodes say of an account: by the word of over a third of the power, or of all that answer if the endpoints hold too little.
@@ -51,7 +78,7 @@ export const testRow = (chain: Chain, account: Address, test: (row: Uint8Array) 
  */
 export function agreeOnAccount<G>(
   chain: Chain, { account, reference, key }: { account: Address; reference?: bigint; key?: Uint8Array }, gistOf: (reply: GetAccountResponse) => G, signal: AbortSignal,
-): Promise<G> {
+): Promise<{ gist: G; basis: Basis }> {
   const { router, verifier } = chain;
   const sides = new Map<string, { gist: G; nodes: Node[] }>();
   return new Promise((resolve, reject) => void Promise.allSettled(router.nodes.map(async (node) => {
@@ -61,9 +88,11 @@ export function agreeOnAccount<G>(
     const side = sides.get(JSON.stringify(gist)) ?? { gist, nodes: [] };
     sides.set(JSON.stringify(gist), side);
     side.nodes.push(node);
-    if (router.includesHonest(side.nodes)) resolve(gist);
+    if (router.includesHonest(side.nodes)) resolve({ gist, basis: "third" });
   })).then(() => {
-    if (!router.isOwedAThird && sides.size === 1) resolve([...sides.values()][0].gist);
+    const [side] = sides.values();
+    const basis = basisOf({ ...router.hearingOf(side?.nodes ?? []), opposed: sides.size > 1 });
+    if (basis !== "unconfirmed") resolve({ gist: side.gist, basis });
     reject(new Unanswered("too few validators agree on the account's row"));
   }));
 }
