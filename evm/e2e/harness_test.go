@@ -100,9 +100,13 @@ type gateway struct {
 }
 
 func startGateway(n *Network, instance string, flags ...string) *gateway {
+	return startGatewayOf(program(), n, instance, flags...)
+}
+
+func startGatewayOf(program string, n *Network, instance string, flags ...string) *gateway {
 	address, dir := must.Get(testnet.FreeAddresses(1))[0], n.T.TempDir()
 	g := &gateway{t: n.T, url: "http://" + address, dir: dir}
-	g.command = append([]string{program(), "gateway", "--home", n.ClientHome(), "--instance", instance, "--dir", dir, "--listen", address}, flags...)
+	g.command = append([]string{program, "gateway", "--home", n.ClientHome(), "--instance", instance, "--dir", dir, "--listen", address}, flags...)
 	g.Client = must.Get(rpc.Dial(g.url))
 	n.T.Cleanup(func() {
 		if log := ReadFile(n.T, filepath.Join(dir, "log")); n.T.Failed() || Crash.MatchString(log) {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,11 +16,14 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/keyfile"
+	"tidewater.example/megablock/internal/base/knownbug"
 )
+
+var hardhatsFirst = common.HexToAddress("0xf39Fd6e51aad88F6F4ce6aB8827279cffFb92266")
 
 // TestEthereumsToolsAndBundlesAcrossInstances runs tools.mjs. The council installs one of the instances, and no node is told of a command.
 func TestEthereumsToolsAndBundlesAcrossInstances(t *testing.T) {
-	artifacts, admin := evmtest.Artifacts(t), common.HexToAddress("0xf39Fd6e51aad88F6F4ce6aB8827279cffFb92266")
+	artifacts, admin := evmtest.Artifacts(t), hardhatsFirst
 	if _, err := os.Stat("../../clients/typescript/dist"); err != nil {
 		t.Skip("run npm ci and npm run build in clients/typescript")
 	}
@@ -35,6 +39,18 @@ func TestEthereumsToolsAndBundlesAcrossInstances(t *testing.T) {
 	node.Env = append(node.Environ(), "MEGABLOCK="+Megablock(), "MEGABLOCK_HOME="+home, "ARTIFACTS="+artifacts,
 		"A="+startGateway(n, "bankA").url, "A2="+startGateway(n, "bankA").url, "B="+startGateway(n, "bankB").url)
 	if output, err := node.CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, output)
+	}
+}
+
+func TestEthersCatchesADropThatComesWhileItWaits(t *testing.T) {
+	evmtest.Artifacts(t)
+	n := start(t, 1, instance("bankA", hardhatsFirst))
+	bug, node := knownbug.Expect(t, "a drop ends an ethers program"), exec.CommandContext(Patient(t), "node", "dropped.mjs")
+	node.Env = append(node.Environ(), "A="+startGateway(n, "bankA").url)
+	if output, err := node.CombinedOutput(); err != nil && bytes.Contains(output, []byte("has dropped the transaction")) {
+		bug.Errorf("%v", err)
+	} else if err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}
 }

@@ -18,8 +18,9 @@ var App = appkit.App{
 	Name: "evm", Version: "2", Rules: 2, KitRules: 1, SecondKitRules: 2, PolicyRules: 1, Meter: math.MaxUint64, Context: true, Ahead: recoverAhead,
 	Genesis: writeGenesis,
 	Room:    func(uint64) uint64 { return room },
+	Frozen:  noteFrozen,
 	Run:     run,
-	Schema:  appkit.Schema{state.Accounts, state.Slots, state.Codes, machine.Heads, machine.Blocks, machine.Runs, machine.Skips},
+	Schema:  appkit.Schema{state.Accounts, state.Slots, state.Codes, machine.Heads, machine.Blocks, machine.Runs, machine.Skips, owners, appkit.AssetDecimals(assetDecimals)},
 }
 
 var methods = appkit.Methods{"send": send, "tick": tick, "call": call, "eth_signed": call, "deposit": call, "withdraw": call}
@@ -30,6 +31,9 @@ func run(leg *appkit.Leg) error {
 	}
 	return methods.Run(leg)
 }
+
+// assetDecimals are those that an exported token has in other instances, and so everywhere.
+const assetDecimals = 6
 
 // room holds about five million slots, beside those of the application's max_growth.
 const room = 1 << 30

@@ -77,6 +77,9 @@ func call(leg *appkit.Leg) error {
 		}
 		return needsPadding(size)
 	}
+	for o := range watchedPayers(leg, j.Logs()) {
+		leg.Moves(o.Asset, o.Account)
+	}
 	if err := settlePurse(j, leg); err != nil {
 		return err
 	}

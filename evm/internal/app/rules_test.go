@@ -15,6 +15,7 @@ import (
 	"tidewater.example/megablock/evm/internal/machine"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -55,6 +56,60 @@ func TestASenderWithoutCoinsPaysNoTipUnderRules2(t *testing.T) {
 	w.wantFates("ok", "ok")
 	if tips := new(big.Int).SetBytes(w.account("bankA", w.addressOf("bob")).Balance); tips.Int64() != 2*21_000 {
 		t.Errorf("the tips are %d wei", tips)
+	}
+}
+
+// order has the issuer of USD send an order about bob, which bankA heeds.
+func (w *world) order(method string) {
+	w.t.Helper()
+	w.want("", "alice", client.Leg("ledger", method, format.Text("USD"), w.Address("bob").Value()), client.Leg("bankA", "heed"), client.Leg("ledger", "heed"))
+}
+
+func TestAFrozenAccountsTokensStayWithItUnderRules2(t *testing.T) {
+	w, friend := newWorld(t), NewWallet("friend", 1)
+	bob := w.addressOf("bob")
+	w.want("", "bob", fromLedger(100), deposit("bankA", bob, "USD"))
+	usd := w.tokenOf("bankA", "USD")
+	w.want("", "bob", call("bankA", usd, "approve(address,uint256)", friend.Address, 100))
+	pass := call("bankA", usd, "transfer(address,uint256)", friend.Address, 1)
+	pull := func(fate string) {
+		t.Helper()
+		w.want("", "alice", evm.Send("bankA", friend.Sign(&usd, 100_000, Calldata("transferFrom(address,address,uint256)", bob, friend.Address, 1))))
+		w.wantFates(fate)
+	}
+	w.SetRules("bankA", 1)
+	w.order("freeze")
+	w.want("", "bob", pass)
+	pull("ok")
+	w.SetRules("bankA", 2)
+	w.order("freeze")
+	w.want(appkit.CodeBarred, "bob", pass)
+	pull("failed")
+	w.order("unfreeze")
+	w.want("", "bob", pass)
+	pull("ok")
+	if left := w.tokens("bankA", usd, bob); left != 96 {
+		t.Errorf("bob has %d", left)
+	}
+}
+
+func TestAnIssuerSeizesTokensInAnInstance(t *testing.T) {
+	bug, w := knownbug.Expect(t, "nothing can be seized in an instance"), newWorld(t)
+	w.want("", "bob", fromLedger(100), deposit("bankA", w.addressOf("bob"), "USD"))
+	seize := client.Leg("bankA", "seize", w.Address("bob").Value(), format.Text("USD"), format.Uint(100))
+	if outcome, _ := w.Run("alice", client.Leg("ledger", "warrant", format.Text("USD")), seize, w.toLedger("alice"), client.Leg("ledger", "heed")); outcome.Code == appkit.CodeUnknownMethod {
+		bug.Errorf("the seizure is %s", outcome)
+	} else if outcome.Status != format.Applied {
+		t.Errorf("the seizure is %s", outcome)
+	}
+}
+
+func TestAnExportedTokenIsShownWithTheDecimalsOfItsCopies(t *testing.T) {
+	w := newWorld(t)
+	w.export("Token", "TD")
+	w.want("", "alice", evm.Withdraw("bankA", "bankA-TD", 1), deposit("bankB", *nobody, "bankA-TD"))
+	if copies, shown := w.view("bankB", w.tokenOf("bankB", "bankA-TD"), "decimals()").Big().Int64(), app.App.Describe().AssetDecimals; int64(shown) != copies {
+		t.Errorf("its copies have %d decimals, and the schema says %d", copies, shown)
 	}
 }
 

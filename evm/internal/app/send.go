@@ -143,7 +143,7 @@ func (e *envelope) run(raw []byte) machine.Skip {
 	}
 
 	run := machine.Run{Gas: result.UsedGas, Succeeded: !result.Failed(), From: m.From, Nonce: m.Nonce, Logs: machine.PackLogs(j.Logs())}
-	if result.Precompiles > available || len(run.Logs) > machine.MaxLogBytes {
+	if result.Precompiles > available || len(run.Logs) > machine.MaxLogBytes || isBarred(e.leg, j.Logs()) {
 		run = e.fail(m)
 	}
 	size := eventFrame + len(machine.Runs.Encode(run))
@@ -156,7 +156,7 @@ func (e *envelope) run(raw []byte) machine.Skip {
 	return machine.Skip{}
 }
 
-// fail ends a valid transaction that no envelope could ever hold, as if it had run out of gas. Its sender would otherwise wait for ever.
+// fail ends a valid transaction that no envelope could ever hold, or that an order bars, as if it had run out of gas. Its sender would otherwise wait for ever.
 func (e *envelope) fail(m *core.Message) machine.Run {
 	j, fee := e.journal, new(uint256.Int).Mul(uint256.NewInt(m.GasLimit), m.GasPrice)
 	j.Reset()

@@ -28,7 +28,7 @@ func openTestIndex(t *testing.T, disk vfs.FS) *index {
 // The methods come from the schema, so one that the kit adds later is tried too.
 func TestWhateverAnInstanceAppliesCanBeIndexedAndShown(t *testing.T) {
 	r, w := newRig(t), evmtest.NewWallet("a", 1)
-	g := &Gateway{index: openTestIndex(t, vfs.NewMem()), chain: 1}
+	g := offline(t)
 	most, to := format.Uint(math.MaxUint64), evm.Address{0xab}
 	arguments := func() []format.Values {
 		signer := evm.Signer{From: evm.Address(w.Address), Nonce: r.nonceOf(w.Address), Deadline: math.MaxUint64, Gas: 100_000}
@@ -56,9 +56,9 @@ func TestWhateverAnInstanceAppliesCanBeIndexedAndShown(t *testing.T) {
 					change := g.index.write()
 					change.addBlock(1, b)
 					must.Do(change.commit())
-					must.Get(json.Marshal(must.Get(g.showBlock(b, true))))
+					must.Get(json.Marshal(must.Get(g.showBlock(g.newAnswer(t.Context()), b, true))))
 					for i := range b.txs {
-						must.Get(json.Marshal(must.Get(g.showReceipt(&b.txs[i], b, uint64(i)))))
+						must.Get(json.Marshal(must.Get(g.showReceipt(g.newAnswer(t.Context()), &b.txs[i], b, uint64(i)))))
 						shown++
 					}
 				}

@@ -50,14 +50,17 @@ func (r revertError) Error() string {
 }
 
 // run executes a call here, on proven reads. So no validator runs a stranger's call for free, and no node's word is taken.
-func (v *view) run(a callArgs, gas uint64) (machine.Result, *state.Journal, error) {
-	j, m := state.NewJournal(v), machine.FreeMessage(a.From, a.To, gas, *cmp.Or(a.Input, a.Data, new(hexutil.Bytes)))
+func (v *view) run(a callArgs, gas uint64) (result machine.Result, j *state.Journal, err error) {
+	m := machine.FreeMessage(a.From, a.To, gas, *cmp.Or(a.Input, a.Data, new(hexutil.Bytes)))
 	m.Value, m.AccessList = cmp.Or((*uint256.Int)(a.Value), m.Value), a.AccessList
 	if len(a.AuthorizationList) > 0 {
 		m.SetCodeAuthorizations = a.AuthorizationList
 	}
-	result, err := v.head.Apply(j, m.SkipNonceCheck().SkipEOACheck(), common.Address{}, evm.MaxGas)
-	switch {
+	v.withoutGuesses(func() {
+		j = state.NewJournal(v)
+		result, err = v.head.Apply(j, m.SkipNonceCheck().SkipEOACheck(), common.Address{}, evm.MaxGas)
+	})
+	switch err = cmp.Or(v.err, err); {
 	case err != nil:
 	case result.Precompiles > evm.MaxGas:
 		err = fmt.Errorf("its calls of ecrecover, KZG and BLS12-381 weigh over %d gas", evm.MaxGas)

@@ -8,9 +8,11 @@ import (
 	"log/slog"
 	"math/big"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,9 +31,18 @@ import (
 )
 
 const (
-	interval = 250 * time.Millisecond
-	window   = 80
+	interval  = 250 * time.Millisecond
+	roundTrip = 40 * time.Millisecond
+	window    = 80
 )
+
+// inFakeTime empties every [sync.Pool] around a test, which takes two collections. Pebble pools channels, and one must not cross a bubble's edge.
+func inFakeTime(t *testing.T, test func(*testing.T)) {
+	emptyPools := func() { runtime.GC(); runtime.GC() }
+	emptyPools()
+	defer emptyPools()
+	synctest.Test(t, test)
+}
 
 // A chain stands for the nodes around a real instance, in fake time. It orders singles into a queue, and runs that in order.
 type chain struct {
@@ -188,20 +199,33 @@ func (c *chain) History(ctx context.Context, q client.HistoryQuery, _ client.Rea
 }
 
 func (c *chain) Query(_ context.Context, q client.Query, o client.ReadOptions) (*client.Answer, error) {
+	time.Sleep(roundTrip)
+	return c.read(q.Key, o), nil
+}
+
+func (c *chain) ReadKeys(_ context.Context, _ string, keys [][]byte, o client.ReadOptions) (answers []client.Answer, _ error) {
+	time.Sleep(roundTrip)
+	for _, key := range keys {
+		answers = append(answers, *c.read(key, o))
+	}
+	return answers, nil
+}
+
+func (c *chain) read(key []byte, o client.ReadOptions) *client.Answer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if o.Height == 0 {
 		o.Height = c.height
 	}
-	answer := &client.Answer{Height: o.Height, Value: c.first.Get("evm", q.Key)}
+	answer := &client.Answer{Height: o.Height, Value: c.first.Get("evm", key)}
 	for _, s := range c.settled(1, o.Height) {
 		for _, w := range s.writes {
-			if string(w.Key) == string(q.Key) {
+			if string(w.Key) == string(key) {
 				answer.Value = w.Value
 			}
 		}
 	}
-	return answer, nil
+	return answer
 }
 
 // send has transactions run without the gateway.
@@ -264,7 +288,7 @@ func (p *process) accept(raw []byte) (common.Hash, error) {
 
 func (p *process) receipt(hash common.Hash) (object, error) {
 	defer func() { must.Do(p.g.index.sync()) }()
-	return p.GetTransactionReceipt(hash)
+	return p.GetTransactionReceipt(p.chain.t.Context(), hash)
 }
 
 func (p *process) wantReceipt(hash common.Hash) {

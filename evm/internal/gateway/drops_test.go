@@ -1,11 +1,12 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
+	"math/big"
 	"math/rand/v2"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,7 +31,7 @@ func TestNothingThatIsCalledDroppedEverRuns(t *testing.T) {
 	}
 	var drops, receipts int
 	for seed := range uint64(8) {
-		synctest.Test(t, func(t *testing.T) {
+		inFakeTime(t, func(t *testing.T) {
 			c, rich, dice := startChain(t), evmtest.NewWallet("rich", 1), rand.New(rand.NewPCG(seed, 0))
 			p, faultDice := c.startGateway(vfs.NewCrashableMem()), rand.New(rand.NewPCG(seed, 1))
 			c.change(func() { c.fault = func() fault { return faults[faultDice.IntN(len(faults))] } })
@@ -95,7 +96,7 @@ func TestNothingThatIsCalledDroppedEverRuns(t *testing.T) {
 
 // The pool hears of a block, and the index gets it, while the sender's next transactions come.
 func TestATransactionIsNotCalledDroppedWhileItsBlockIsAdded(t *testing.T) {
-	g := &Gateway{index: openTestIndex(t, vfs.NewMem()), chain: 1, tip: tip{progress: progress{Latest: 1}, grown: make(chan struct{})}}
+	g := offline(t)
 	g.pool = newPool(func(w *waiting, why error) { t.Errorf("nonce %d: %v", w.Tx.Nonce(), why) })
 	w, entered := evmtest.NewWallet("a", 1), make(chan *waiting, 1)
 	all := make([]*waiting, 1000)
@@ -117,7 +118,7 @@ func TestATransactionIsNotCalledDroppedWhileItsBlockIsAdded(t *testing.T) {
 }
 
 func TestATransactionAfterADelegationIsSent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
 		c, w := startChain(t), evmtest.NewWallet("a", 1)
 		p := c.startGateway(vfs.NewCrashableMem())
 		w.Nonce = 2
@@ -131,7 +132,7 @@ func TestATransactionAfterADelegationIsSent(t *testing.T) {
 }
 
 func TestAnIndexThatBeganLateKnowsItsSendersNonces(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
 		c, w := startChain(t), evmtest.NewWallet("a", 1)
 		earlier := w.SignTx(plain)
 		c.send(earlier)
@@ -148,7 +149,7 @@ func TestAnIndexThatBeganLateKnowsItsSendersNonces(t *testing.T) {
 }
 
 func TestAnEnvelopeThatWaitsPastItsExpiryHoldsUpADrop(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
 		c := startChain(t)
 		p, next := c.startGateway(vfs.NewCrashableMem()), fault{answer: client.ErrGaveUp}
 		c.change(func() {
@@ -169,7 +170,7 @@ func TestAnEnvelopeThatWaitsPastItsExpiryHoldsUpADrop(t *testing.T) {
 
 // The gateway has no client here, so it could not send the bundle again.
 func TestARejectedBundleStaysRejectedAfterAPowerLoss(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
 		c := startChain(t)
 		p, leg := c.startGateway(vfs.NewCrashableMem()), evm.Signed("evm", evm.Signer{}, evm.Port)
 		digest := evm.Digest(1, []format.SignedLeg{{Leg: leg, Actor: p.g.Actor()}}, nil)
@@ -177,6 +178,34 @@ func TestARejectedBundleStaysRejectedAfterAPowerLoss(t *testing.T) {
 		leg.Call = evm.Padded(evm.WithSignature(leg.Call, [evm.SignatureBytes]byte{1}), 500) // as a stranger may change it
 		if r, err := c.startGateway(p.crash()).g.relayBundle(t.Context(), []format.Leg{leg}, nil); err != nil || r.Status != "rejected" {
 			t.Errorf("it is %+v (%v)", r, err)
+		}
+	})
+}
+
+func TestARepeatDoesNotUndoItsReplacement(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
+		c, w := startChain(t), evmtest.NewWallet("rich", 1)
+		sign := func(nonce uint64, wei, tip int64) []byte {
+			tx := paying(*plain.To, wei)
+			w.Nonce, tx.GasTipCap, tx.GasFeeCap = nonce, big.NewInt(tip), big.NewInt(tip)
+			return w.SignTx(tx)
+		}
+		p := c.startGateway(vfs.NewCrashableMem())
+		must.Get(p.accept(sign(1, 100, 1)))
+		must.Get(p.accept(sign(2, 100, 1)))
+		must.Get(p.accept(sign(1, 0, 1)))
+		p = c.startGateway(p.crash())
+		cancellation := must.Get(p.accept(sign(2, 0, 1))) // What this replaces is not yet dropped.
+		for _, raw := range [][]byte{sign(1, 100, 1), sign(1, 200, 0)} {
+			if _, err := p.accept(raw); !errors.Is(err, errOutbid) {
+				t.Errorf("a repeat, or a lower tip: %v", err)
+			}
+		}
+		must.Get(p.accept(sign(2, 100, 1)))
+		must.Get(p.accept(sign(0, 0, 0)))
+		p.wantReceipt(cancellation)
+		if paid := must.Get(p.GetBalance(t.Context(), *plain.To, nil)); paid.String() != "0x0" {
+			t.Errorf("the payee has %s", paid)
 		}
 	})
 }

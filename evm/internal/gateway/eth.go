@@ -142,10 +142,10 @@ func (e eth) SendRawTransactionSync(ctx context.Context, raw hexutil.Bytes, mill
 	if milliseconds != nil && *milliseconds > 0 && int64(*milliseconds>>1) < receiptWait.Milliseconds()>>1 {
 		limit = time.Duration(*milliseconds) * time.Millisecond
 	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
+	waiting, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	if _, late := e.g.await(ctx, func(tip) bool {
-		receipt, err = e.GetTransactionReceipt(hash)
+	if _, late := e.g.await(waiting, func(tip) bool {
+		receipt, err = e.GetTransactionReceipt(ctx, hash)
 		return receipt != nil || err != nil
 	}); late != nil {
 		return nil, timeoutError{hash}
@@ -177,7 +177,7 @@ func (e eth) GetTransactionByHash(hash common.Hash) (object, error) {
 }
 
 // GetTransactionReceipt fails for a transaction that the gateway has dropped, since a tool would otherwise wait for ever.
-func (e eth) GetTransactionReceipt(hash common.Hash) (object, error) {
+func (e eth) GetTransactionReceipt(ctx context.Context, hash common.Hash) (object, error) {
 	t, at, err := e.g.find(hash)
 	if err != nil {
 		return nil, err
@@ -192,7 +192,7 @@ func (e eth) GetTransactionReceipt(hash common.Hash) (object, error) {
 	if b == nil {
 		return nil, cmp.Or(err, errNoBlock)
 	}
-	return e.g.showReceipt(t, b, at.Index)
+	return e.g.showReceipt(e.g.newAnswer(ctx), t, b, at.Index)
 }
 
 // inBlock returns nil if there is no such block.
@@ -205,7 +205,7 @@ func inBlock[T any](ctx context.Context, g *Gateway, at rpc.BlockNumberOrHash, s
 }
 
 func (e eth) GetBlockByNumber(ctx context.Context, at rpc.BlockNumberOrHash, full *bool) (object, error) {
-	return inBlock(ctx, e.g, at, func(b *block) (object, error) { return e.g.showBlock(b, full != nil && *full) })
+	return inBlock(ctx, e.g, at, func(b *block) (object, error) { return e.g.showBlock(e.g.newAnswer(ctx), b, full != nil && *full) })
 }
 
 func (e eth) GetBlockByHash(ctx context.Context, at rpc.BlockNumberOrHash, full *bool) (object, error) {
@@ -214,7 +214,8 @@ func (e eth) GetBlockByHash(ctx context.Context, at rpc.BlockNumberOrHash, full 
 
 func (e eth) GetBlockReceipts(ctx context.Context, at rpc.BlockNumberOrHash) ([]object, error) {
 	return inBlock(ctx, e.g, at, func(b *block) ([]object, error) {
-		return eachIn(e.g, b, func(t *included, index uint64) (object, error) { return e.g.showReceipt(t, b, index) })
+		size := e.g.newAnswer(ctx)
+		return eachIn(e.g, b, func(t *included, index uint64) (object, error) { return e.g.showReceipt(size, t, b, index) })
 	})
 }
 

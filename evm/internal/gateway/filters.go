@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -76,37 +77,55 @@ func (c *criteria) allows(l *types.Log) bool {
 	return c.Address.allows(l.Address)
 }
 
-func (g *Gateway) logsIn(b *block, c *criteria) ([]*types.Log, error) {
-	bloom := types.BytesToBloom(b.Bloom)
-	if len(b.Bloom) == 0 || !c.Address.mayBeIn(&bloom) || slices.ContainsFunc(c.Topics, func(t oneOrMany[common.Hash]) bool { return !t.mayBeIn(&bloom) }) {
-		return nil, nil
+// logsIn yields the wanted logs of each of a block's transactions, from one on. It yields nothing if the block has none.
+func (g *Gateway) logsIn(b *block, c *criteria, index uint64) iter.Seq2[[]*types.Log, error] {
+	return func(yield func([]*types.Log, error) bool) {
+		bloom := types.BytesToBloom(b.Bloom)
+		if len(b.Bloom) == 0 || !c.Address.mayBeIn(&bloom) || slices.ContainsFunc(c.Topics, func(t oneOrMany[common.Hash]) bool { return !t.mayBeIn(&bloom) }) {
+			return
+		}
+		for ; index < b.Count; index++ { // An iterator would keep the index's old files for as long as a subscriber stalls.
+			var logs []*types.Log
+			t, err := load[included](g.index, place{b.Number, index}.key())
+			if t == nil {
+				err = cmp.Or(err, errNoBlock)
+			} else if err == nil {
+				logs, err = g.logsOf(t, b, index)
+			}
+			if !yield(slices.DeleteFunc(logs, func(l *types.Log) bool { return !c.allows(l) }), err) {
+				return
+			}
+		}
 	}
-	lists, err := eachIn(g, b, func(t *included, index uint64) ([]*types.Log, error) {
-		logs, err := g.logsOf(t, b, index)
-		return slices.DeleteFunc(logs, func(l *types.Log) bool { return !c.allows(l) }), err
-	})
-	return slices.Concat(lists...), err
 }
 
-// search returns the logs from one block through another. It stops before a block that would
-// take it past its bounds, and returns the number of the first that it has not searched.
-func (g *Gateway) search(ctx context.Context, c *criteria, from, through uint64) (logs []*types.Log, next uint64, err error) {
+// search returns the logs from a transaction through a block. It stops before one that would
+// take it past its bounds, and returns the place of the first that it has not searched.
+func (g *Gateway) search(ctx context.Context, c *criteria, from place, through uint64) (logs []*types.Log, next place, err error) {
 	logs, next = []*types.Log{}, from
-	if from > through {
+	if from.Number > through {
 		return logs, next, nil
 	}
-	_, err = working(ctx, g, func(ctx context.Context) (struct{}, error) {
-		for b, err := range scan[block](g.index, blockKey(from), blockKey(through+1)) {
-			var found []*types.Log
-			if err == nil {
-				found, err = g.logsIn(b, c)
+	size := g.newAnswer(ctx)
+	_, err = working(ctx, g, func(ctx context.Context) (nothing struct{}, _ error) {
+		for b, err := range scan[block](g.index, blockKey(from.Number), blockKey(through+1)) {
+			if err != nil || next != from && ctx.Err() != nil {
+				return nothing, err
 			}
-			if err != nil || next > from && (len(logs) > 0 && len(logs)+len(found) > maxLogs || ctx.Err() != nil) {
-				return struct{}{}, err
+			for found, err := range g.logsIn(b, c, next.Index) {
+				if err == nil {
+					err = size.grow(sizeOf(found))
+				}
+				if errors.Is(err, errTooLarge) || len(logs) > 0 && logs[0].BlockNumber < b.Number && len(logs)+len(found) > maxLogs {
+					return nothing, nil
+				} else if err != nil {
+					return nothing, err
+				}
+				logs, next.Index = append(logs, found...), next.Index+1
 			}
-			logs, next = append(logs, found...), b.Number+1
+			next = place{b.Number + 1, 0}
 		}
-		return struct{}{}, nil
+		return nothing, nil
 	})
 	return logs, next, err
 }
@@ -135,9 +154,13 @@ func (e eth) GetLogs(ctx context.Context, c criteria) ([]*types.Log, error) {
 	case through > t.Latest: // An empty answer would pass for the truth about those blocks.
 		return nil, fmt.Errorf("block range extends beyond current head block %d", t.Latest)
 	}
-	logs, next, err := e.g.search(ctx, &c, from, through)
-	if err == nil && next <= through {
-		err = fmt.Errorf("query returned more than %d results, or took too long: try the blocks from %#x to %#x", maxLogs, from, next-1)
+	logs, next, err := e.g.search(ctx, &c, place{from, 0}, through)
+	switch {
+	case err != nil, next.Number > through:
+	case next.Number == from:
+		err = fmt.Errorf("%w for block %#x alone: name fewer addresses or topics, or ask for each transaction's receipt", errTooLarge, from)
+	default:
+		err = fmt.Errorf("query returned more than %d results or %d MiB, or took too long: try the blocks from %#x to %#x", maxLogs, maxAnswerBytes>>20, from, next.Number-1)
 	}
 	return logs, err
 }
@@ -151,18 +174,19 @@ type filters struct {
 type filter struct {
 	criteria *criteria // nil for blocks
 
-	mu            sync.Mutex
-	next, through uint64
+	mu      sync.Mutex
+	next    place
+	through uint64
 }
 
 var errNoFilter = errors.New("filter not found")
 
 func (f filters) add(c *criteria) (rpc.ID, error) {
 	t, err := f.g.latest()
-	id, added := rpc.NewID(), &filter{criteria: c, next: t.Latest + 1, through: 1 << 62}
+	id, added := rpc.NewID(), &filter{criteria: c, next: place{t.Latest + 1, 0}, through: 1 << 62}
 	if c != nil {
 		if err = cmp.Or(err, c.check()); c.FromBlock != nil && c.FromBlock.BlockNumber != nil {
-			added.next = max(added.next, uint64(max(*c.FromBlock.BlockNumber, 0)))
+			added.next.Number = max(added.next.Number, uint64(max(*c.FromBlock.BlockNumber, 0)))
 		}
 		if c.ToBlock != nil && c.ToBlock.BlockNumber != nil && *c.ToBlock.BlockNumber >= 0 {
 			added.through = uint64(*c.ToBlock.BlockNumber)
@@ -195,8 +219,8 @@ func (f filters) GetFilterChanges(ctx context.Context, id rpc.ID) (any, error) {
 	defer found.mu.Unlock()
 	if found.criteria == nil {
 		hashes := []common.Hash{}
-		for ; found.next <= t.Latest && len(hashes) < maxLogs; found.next++ {
-			hashes = append(hashes, machine.BlockHash(f.g.chain, found.next))
+		for ; found.next.Number <= t.Latest && len(hashes) < maxLogs; found.next.Number++ {
+			hashes = append(hashes, machine.BlockHash(f.g.chain, found.next.Number))
 		}
 		return hashes, nil
 	}
@@ -210,7 +234,7 @@ func (f filters) GetFilterChanges(ctx context.Context, id rpc.ID) (any, error) {
 // NewHeads and Logs are the subscriptions of eth_subscribe. Each reads the index at its client's pace, so a slow one holds nothing up.
 
 func (e eth) NewHeads(ctx context.Context) (*rpc.Subscription, error) {
-	return subscribe(ctx, e.g, true, func(b *block) ([]object, error) { return []object{e.g.showHeader(b)}, nil })
+	return subscribe(ctx, e.g, true, func(b *block, tell func(any) error) error { return tell(e.g.showHeader(b)) })
 }
 
 func (e eth) Logs(ctx context.Context, c *criteria) (*rpc.Subscription, error) {
@@ -218,12 +242,24 @@ func (e eth) Logs(ctx context.Context, c *criteria) (*rpc.Subscription, error) {
 	if err := c.check(); err != nil {
 		return nil, err
 	}
-	return subscribe(ctx, e.g, false, func(b *block) ([]*types.Log, error) { return e.g.logsIn(b, c) })
+	return subscribe(ctx, e.g, false, func(b *block, tell func(any) error) error {
+		for logs, err := range e.g.logsIn(b, c, 0) {
+			for i := 0; i < len(logs) && err == nil; i++ {
+				err = tell(logs[i])
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
-func subscribe[T any](ctx context.Context, g *Gateway, wantsBlocks bool, newsOf func(*block) ([]T, error)) (*rpc.Subscription, error) {
+// subscribe closes the connection if it cannot go on, since nothing else tells the client that news are missing.
+func subscribe(ctx context.Context, g *Gateway, wantsBlocks bool, report func(b *block, tell func(any) error) error) (*rpc.Subscription, error) {
 	notifier, ok := rpc.NotifierFromContext(ctx)
-	if !ok {
+	connection, connected := rpc.ClientFromContext(ctx)
+	if !ok || !connected {
 		return nil, rpc.ErrNotificationsUnsupported
 	}
 	if g.subscriptions.Add(1) > maxSubscriptions {
@@ -236,18 +272,15 @@ func subscribe[T any](ctx context.Context, g *Gateway, wantsBlocks bool, newsOf 
 		if b == nil {
 			return cmp.Or(err, errNoBlock)
 		}
-		news, err := newsOf(b)
-		for i := 0; i < len(news) && err == nil; i++ {
-			err = notifier.Notify(s.ID, news[i])
-		}
-		return err
+		return report(b, func(news any) error { return notifier.Notify(s.ID, news) })
 	}
-	go func() {
+	g.subscribers.Go(func() {
 		defer g.subscriptions.Add(-1)
 		for {
 			t := g.newest()
 			for ; next <= t.Latest; next++ {
 				if notify(next) != nil {
+					connection.Close()
 					return
 				}
 			}
@@ -260,6 +293,6 @@ func subscribe[T any](ctx context.Context, g *Gateway, wantsBlocks bool, newsOf 
 				return
 			}
 		}
-	}()
+	})
 	return s, nil
 }

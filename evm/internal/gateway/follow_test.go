@@ -3,7 +3,6 @@ package gateway
 import (
 	"math/big"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,7 +16,7 @@ import (
 )
 
 func TestALoneNodeThatLeavesEntriesOutChangesNoState(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
 		c, rich := startChain(t), evmtest.NewWallet("rich", 1)
 		c.change(func() { c.lone = true })
 		p := c.startGateway(vfs.NewCrashableMem())
@@ -38,7 +37,7 @@ func TestALoneNodeThatLeavesEntriesOutChangesNoState(t *testing.T) {
 
 // Earlier releases took a lone node's word, and stored that they were past what it had left out.
 func TestAnIndexThatIsPastAMissingBlockGoesBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
 		c, payment := startChain(t), evmtest.NewWallet("a", 1).SignTx(plain)
 		p := c.startGateway(vfs.NewCrashableMem())
 		c.change(func() { c.omits = func(*single) bool { return true } })
@@ -51,7 +50,7 @@ func TestAnIndexThatIsPastAMissingBlockGoesBack(t *testing.T) {
 }
 
 func TestACrashOfAnIdleGatewayLosesOnlySecondsOfProgress(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
 		c := startChain(t)
 		p := c.startGateway(vfs.NewCrashableMem())
 		hash := must.Get(p.accept(evmtest.NewWallet("a", 1).SignTx(plain)))
@@ -63,7 +62,7 @@ func TestACrashOfAnIdleGatewayLosesOnlySecondsOfProgress(t *testing.T) {
 }
 
 func TestOnlyAPendingCallAndAnEstimateRunInTheNextBlock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
 		p := startChain(t).startGateway(vfs.NewCrashableMem())
 		latest := p.g.newest().Latest
 		returnsNumber := callArgs{Data: new(hexutil.Bytes(common.FromHex("435f5260205ff3")))}

@@ -53,6 +53,7 @@ type nodes interface {
 	SubmitSigned(context.Context, *format.Tx) (*client.Receipt, error)
 	Lookup(context.Context, format.ID, client.ReadOptions) (*client.Fate, error)
 	History(context.Context, client.HistoryQuery, client.ReadOptions) (*client.HistoryPage, error)
+	ReadKeys(context.Context, string, [][]byte, client.ReadOptions) ([]client.Answer, error)
 	Query(context.Context, client.Query, client.ReadOptions) (*client.Answer, error)
 }
 
@@ -70,6 +71,8 @@ type Gateway struct {
 
 	asked         atomic.Int64 // when a client last asked for the latest block, in Unix milliseconds
 	subscriptions atomic.Int64
+	subscribers   sync.WaitGroup // their goroutines
+	answerBytes   atomic.Int64   // of the large answers that have not been sent
 
 	relaying sync.Map // by a bundle's digest, a channel that is closed once its request has ended
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 
@@ -56,8 +57,11 @@ func (g *Gateway) logsOf(t *included, b *block, index uint64) ([]*types.Log, err
 	return logs, err
 }
 
-func (g *Gateway) showReceipt(t *included, b *block, index uint64) (object, error) {
+func (g *Gateway) showReceipt(size *answer, t *included, b *block, index uint64) (object, error) {
 	logs, err := g.logsOf(t, b, index)
+	if err := cmp.Or(err, size.grow(receiptBytes+sizeOf(logs))); err != nil {
+		return nil, err
+	}
 	o := object{
 		"transactionHash": t.Hash, "type": quantity(t.Tx.Type()), "from": t.Run.From, "to": t.Tx.To(), "contractAddress": nil, "status": quantity(0),
 		"gasUsed": quantity(t.Run.Gas), "cumulativeGasUsed": quantity(t.CumulativeGas), "effectiveGasPrice": (*hexutil.Big)(t.Tx.GasTipCap()),
@@ -73,7 +77,7 @@ func (g *Gateway) showReceipt(t *included, b *block, index uint64) (object, erro
 	if t.Tx.To() == nil {
 		o["contractAddress"] = crypto.CreateAddress(t.Run.From, t.Run.Nonce)
 	}
-	return g.placed(o, place{b.Number, index}), err
+	return g.placed(o, place{b.Number, index}), nil
 }
 
 // showHeader has placeholders for the roots. Libraries hold an empty root against the list of transactions, so a block with some has another.
@@ -94,12 +98,15 @@ func (g *Gateway) showHeader(b *block) object {
 	}
 }
 
-func (g *Gateway) showBlock(b *block, full bool) (object, error) {
+func (g *Gateway) showBlock(size *answer, b *block, full bool) (object, error) {
 	txs, err := eachIn(g, b, func(t *included, index uint64) (any, error) {
-		if full {
-			return g.showTransaction(t, place{b.Number, index})
+		if !full {
+			return t.Hash, nil
 		}
-		return t.Hash, nil
+		if err := size.grow(receiptBytes + 2*int(t.Tx.Size())); err != nil {
+			return nil, err
+		}
+		return g.showTransaction(t, place{b.Number, index})
 	})
 	o := g.showHeader(b)
 	o["transactions"], o["uncles"], o["withdrawals"], o["size"] = txs, []any{}, []any{}, quantity(0)

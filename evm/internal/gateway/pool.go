@@ -30,6 +30,7 @@ const (
 // These have go-ethereum's words, which tools look for.
 var (
 	errPoolFull = errors.New("txpool is full")
+	errOutbid   = errors.New("replacement transaction underpriced: the transaction with that nonce has a higher tip, or has replaced this one")
 	errUnderWay = errors.New("replacement transaction underpriced: the transaction with that nonce is under way, and no price replaces it")
 )
 
@@ -98,6 +99,8 @@ func (p *pool) check(w *waiting, nonce uint64) error {
 		return fmt.Errorf("%w: next nonce %d, tx nonce %d", core.ErrNonceTooHigh, nonce, n)
 	case held != nil && held.sent:
 		return errUnderWay
+	case held != nil && held.Tx.GasTipCapCmp(w.Tx) > 0:
+		return errOutbid
 	case full >= maxWaitingBytes, full >= maxWaitingBytes/2 && n > p.nextNonce(w.From, nonce):
 		return errPoolFull
 	}

@@ -93,7 +93,7 @@ func (g *Gateway) enter(p *pool, w *waiting, nonce uint64, refusal error) error 
 		p.advance(w.From, nonce)
 		return nil
 	}
-	if refusal = cmp.Or(refusal, p.check(w, nonce)); refusal != nil {
+	if refusal = cmp.Or(refusal, p.check(w, nonce), g.checkRepeat(p, w)); refusal != nil {
 		at, err := g.index.placeOf(w.Tx.Hash())
 		if at != nil || held != nil || err != nil { // It has run, or yet may.
 			return err
@@ -104,6 +104,18 @@ func (g *Gateway) enter(p *pool, w *waiting, nonce uint64, refusal error) error 
 		return err
 	}
 	return p.add(w, nonce)
+}
+
+// checkRepeat keeps a transaction that has left the pool from taking its nonce back, since wallets repeat old ones by themselves.
+func (g *Gateway) checkRepeat(p *pool, w *waiting) error {
+	if q := p.queues[w.From]; q == nil || q.txs[w.Tx.Nonce()] == nil {
+		return nil
+	}
+	why, err := load[string](g.index, keyOf(keyDrop, w.Tx.Hash().Bytes()))
+	if why != nil || p.leavers[w.Tx.Hash()] != nil {
+		return errOutbid
+	}
+	return err
 }
 
 // checkAlone refuses what could not run on any state.

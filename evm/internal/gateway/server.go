@@ -24,8 +24,9 @@ const (
 	maxBatch        = 1000
 	maxBatchBytes   = 25 << 20 // of its answers
 	// maxRequests bounds what one caller has under way. A caller is a token, or without tokens a host.
-	maxRequests = 512
-	maxCallers  = 1 << 14
+	maxRequests  = 512
+	writeTimeout = 2 * receiptWait
+	maxCallers   = 1 << 14
 )
 
 // Access says who may use a gateway.
@@ -61,9 +62,10 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener, access Acces
 	}
 	web := &http.Server{
 		Handler: s.cors.Handler(s), BaseContext: func(net.Listener) context.Context { return ctx }, MaxHeaderBytes: 16 << 10,
-		ReadTimeout: 30 * time.Second, WriteTimeout: 2 * receiptWait, IdleTimeout: 2 * time.Minute,
+		ReadTimeout: 30 * time.Second, WriteTimeout: writeTimeout, IdleTimeout: 2 * time.Minute,
 	}
-	defer s.serving.Wait() // They use the index.
+	defer g.subscribers.Wait() // All of these use the index.
+	defer s.serving.Wait()
 	defer s.rpc.Stop()
 	defer context.AfterFunc(ctx, func() { _ = web.Close() })()
 	if err := web.Serve(netutil.LimitListener(listener, maxConnections)); ctx.Err() == nil {

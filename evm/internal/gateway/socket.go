@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/gorilla/websocket"
@@ -78,11 +79,19 @@ func wantsAnswer(message []byte) bool {
 	return json.Unmarshal(message, &batch) == nil && len(batch) > 0 && batch[0].ID != nil && batch[0].Method != ""
 }
 
-// Write gets one whole message.
+// SetWriteDeadline gives a client as long to read a message as it has over HTTP, where the library would give it ten seconds.
+func (s *socket) SetWriteDeadline(time.Time) error {
+	return s.Conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+}
+
+// Write gets one whole message. If that is lost, it closes the connection, so that the client learns of it.
 func (s *socket) Write(message []byte) (int, error) {
 	err := s.sync()
 	if err == nil {
 		err = s.WriteMessage(websocket.TextMessage, message)
+	}
+	if err != nil {
+		_ = s.Close()
 	}
 	if !bytes.HasPrefix(message, []byte(`{"jsonrpc":"2.0","method"`)) { // a subscription's news
 		s.mu.Lock()

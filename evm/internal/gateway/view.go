@@ -23,6 +23,8 @@ const (
 	maxWorking = 128
 	workTime   = 10 * time.Second
 	keptReads  = 1 << 17
+	// A run of a call waits for maxWaits reads, one after another. It guesses up to maxGuesses more, which are then read together.
+	maxWaits, maxGuesses = 4, 4096
 )
 
 // A when names a block. Nil is the latest.
@@ -74,6 +76,10 @@ type view struct {
 	height format.Height // at which the instance had that state
 	head   machine.Head  // that a call sees
 	err    error
+
+	// While a call runs, waits counts its reads that were not cached, and guessed has the keys that it took for absent.
+	waits   int
+	guessed map[string]bool
 }
 
 type readKey struct {
@@ -90,7 +96,7 @@ func working[T any](ctx context.Context, g *Gateway, do func(context.Context) (T
 		defer func() { <-g.work }()
 		return do(ctx)
 	case <-ctx.Done():
-		return result, errors.New("the gateway is too busy")
+		return result, errBusy
 	}
 }
 
@@ -138,6 +144,14 @@ func read[K, R any](v *view, table *appkit.Table[K, R], key K, keep bool) (recor
 	if v.err != nil {
 		return record
 	}
+	if !cached && keep && v.guessed != nil {
+		if v.waits++; v.waits > maxWaits {
+			if len(v.guessed) < maxGuesses {
+				v.guessed[k.key] = true
+			}
+			return record
+		}
+	}
 	if !cached {
 		var answer *client.Answer
 		if answer, v.err = v.nodes.Query(v.ctx, client.Query{Application: v.Instance, Key: []byte(k.key)}, client.ReadOptions{Height: v.height}); v.err != nil {
@@ -151,6 +165,29 @@ func read[K, R any](v *view, table *appkit.Table[K, R], key K, keep bool) (recor
 		record, v.err = table.Parse(value)
 	}
 	return record
+}
+
+// withoutGuesses repeats a run until that has had all its reads from the state. So a
+// call that reads many slots takes few round trips, unless each depends on the one before.
+func (v *view) withoutGuesses(run func()) {
+	defer func() { v.guessed = nil }()
+	for v.err == nil {
+		v.waits, v.guessed = 0, map[string]bool{}
+		if run(); len(v.guessed) == 0 || v.err != nil {
+			return
+		}
+		var keys [][]byte
+		for key := range v.guessed {
+			keys = append(keys, []byte(key))
+		}
+		var answers []client.Answer
+		answers, v.err = v.nodes.ReadKeys(v.ctx, v.Instance, keys, client.ReadOptions{Height: v.height})
+		for i, a := range answers {
+			if v.err == nil {
+				v.reads.Add(readKey{v.after, string(keys[i])}, bytes.Clone(a.Value))
+			}
+		}
+	}
 }
 
 func (v *view) Account(a common.Address) state.Account { return read(v, state.Accounts, a, true) }
