@@ -2,6 +2,7 @@ package signer
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -33,7 +34,14 @@ func TestAValidatorIsHandedOverAndBack(t *testing.T) {
 		move[0].Process.Stop()
 		Run(t, "hand-over", "give", code, ticket, "--home", from)
 		refuses("has handed its key over", "start", "--home", from)
-		Run(t, "hand-over", "take", ticket, "--home", to)
+		refuses("Replace data/ here", "hand-over", "take", ticket, "--home", to)
+		if move[0] == first {
+			Run(t, "hand-over", "take", ticket, "--fetch-data", "--home", to)
+		} else {
+			Check(t, os.RemoveAll(first.DataDir()))
+			Check(t, exec.Command("cp", "-a", spare.DataDir(), first.DataDir()).Run())
+			Run(t, "hand-over", "take", ticket, "--home", to)
+		}
 		refuses("already been taken", "hand-over", "take", ticket, "--home", to)
 		Start(move[1])
 		AwaitReady(move[1], n.Nodes[1])

@@ -20,6 +20,6 @@ func HandOver(ctx context.Context, home config.Home, step func(engine.Site) erro
 	if err != nil {
 		return err
 	}
-	site := engine.Site{FS: vfs.Default, SignerDir: s.signerDir, Memo: engine.MemoFor(s.signerDir), Genesis: s.genesisHash, NodeKey: s.nodeKey}
+	site := engine.Site{FS: vfs.Default, Dir: s.data.Engine(), SignerDir: s.signerDir, Memo: engine.MemoFor(s.signerDir), Genesis: s.genesisHash, NodeKey: s.nodeKey}
 	return errors.Join(step(site), unlock())
 }

@@ -19,6 +19,8 @@ import (
 )
 
 const (
+	// certificatesDir is the store's, in the engine's own.
+	certificatesDir = "certificates"
 	// minKept certificates stay although released, for peers that are a little behind.
 	minKept = 64
 	// maxKept bounds the certificates that nobody has released. At 100 validators

@@ -27,9 +27,13 @@ import (
 // ErrHandedOver is the error of a start on a machine that has given its record to another.
 var ErrHandedOver = errors.New("this machine has handed its key over to another")
 
+// ErrDataLeft is wrapped by the refusal of a ticket on a machine whose data is older than the giver's.
+var ErrDataLeft = errors.New("the newest blocks may be only on machines that have given up their keys")
+
 // A Site is what one stopped machine has of a validator.
 type Site struct {
 	FS        vfs.FS
+	Dir       string // the engine's own, which stands for all of the node's data
 	SignerDir string
 	Memo      Memo
 	Genesis   format.Hash
@@ -89,6 +93,10 @@ func (s Site) Give(code string) (ticket []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
+	tip, err := s.tip()
+	if err != nil {
+		return nil, err
+	}
 	record, err := signer.Give(s.FS, s.SignerDir, code)
 	if err != nil {
 		return nil, err
@@ -96,7 +104,17 @@ func (s Site) Give(code string) (ticket []byte, err error) {
 	for _, part := range [][]byte{[]byte(code), record, justification, stints} {
 		ticket = codec.AppendBytes(ticket, part)
 	}
+	ticket = codec.AppendUint(ticket, tip)
 	return append(ticket, ed25519.Sign(s.NodeKey, s.signBytes(ticket))...), s.Memo.Erase()
+}
+
+// tip returns the height that this machine's data has reached.
+func (s Site) tip() (format.Height, error) {
+	store, err := openStore(s.FS, s.FS.PathJoin(s.Dir, certificatesDir))
+	if err != nil {
+		return 0, err
+	}
+	return store.height(), store.close()
 }
 
 // checkGiver refuses a record that is known not to be the latest.
@@ -124,7 +142,9 @@ func (s Site) signBytes(body []byte) []byte {
 }
 
 // Take makes a ticket's record this machine's. The next start counts as the first after a reboot.
-func (s Site) Take(ticket []byte) error {
+//
+// A validator has vouched for the data of what it has signed, so that must have come along, unless the operator says that the peers have it.
+func (s Site) Take(ticket []byte, peersHaveData bool) error {
 	end := len(ticket) - ed25519.SignatureSize
 	if key := format.AddressOf(s.NodeKey); end < 0 || !ed25519.Verify(key[:], s.signBytes(ticket[:end]), ticket[end:]) {
 		return errors.New("that is no ticket of this validator, or it was damaged on its way: copy it again, byte for byte")
@@ -132,11 +152,17 @@ func (s Site) Take(ticket []byte) error {
 	r := codec.NewReader(ticket[:end])
 	part := func() []byte { return r.Bytes(math.MaxInt32, "part of a ticket") }
 	code, record, justification, stints := string(part()), part(), part(), part()
+	givers := format.Height(r.Uint())
 	if err := r.Close(); err != nil {
 		return err
 	}
 	if err := s.checkTaker(code); err != nil {
 		return err
+	}
+	if own, err := s.tip(); err != nil {
+		return err
+	} else if own < givers && !peersHaveData {
+		return fmt.Errorf("this machine's data ends at height %d and the giver's at %d, so %w", own, givers, ErrDataLeft)
 	}
 	// The record comes last, since it may sign only beside the others.
 	if err := errors.Join(s.Memo.Erase(), s.save(durable.OpenMirrored, justificationFile, justification), s.save(durable.OpenRegister, stintsFile, stints)); err != nil {

@@ -17,7 +17,7 @@ import (
 )
 
 func (a *arena) site(s *seat) Site {
-	return Site{FS: s.fs, SignerDir: "signer", Memo: s.memo(), Genesis: a.genesis.Hash(), NodeKey: certificatetest.Key(s.chain.self)}
+	return Site{FS: s.fs, Dir: "engine", SignerDir: "signer", Memo: s.memo(), Genesis: a.genesis.Hash(), NodeKey: certificatetest.Key(s.chain.self)}
 }
 
 func emptySeat(slot int) *seat {
@@ -29,7 +29,7 @@ func (a *arena) handOver(to []*seat) (tickets [][]byte) {
 	for i, machine := range to {
 		a.stop(i)
 		tickets = append(tickets, must.Get(a.site(a.seats[i]).Give(must.Get(a.site(machine).Ask()))))
-		check(a.t, a.site(machine).Take(tickets[i]))
+		check(a.t, a.site(machine).Take(tickets[i], true))
 		a.place(i, machine)
 	}
 	return tickets
@@ -113,12 +113,14 @@ func TestATicketIsTakenOnceAndOnOneMachine(t *testing.T) {
 			t.Error("a lost ticket cannot be made again")
 		}
 		refuses("a second receiver", "already been given", give(first, other))
-		refuses("another machine's ticket", "not for the last code", a.site(third).Take(ticket))
-		refuses("a damaged ticket", "damaged", a.site(spare).Take(ticket[1:]))
-		refuses("an empty ticket", "no ticket", a.site(spare).Take(nil))
-		check(t, a.site(spare).Take(ticket))
+		refuses("another machine's ticket", "not for the last code", a.site(third).Take(ticket, true))
+		refuses("a damaged ticket", "damaged", a.site(spare).Take(ticket[1:], true))
+		refuses("an empty ticket", "no ticket", a.site(spare).Take(nil, true))
+		refuses("no data", "data ends at height 0", a.site(spare).Take(ticket, false))
+		must.Get(vfs.Clone(first.fs, spare.fs, "engine", "engine"))
+		check(t, a.site(spare).Take(ticket, false))
 		spare.fs = spare.fs.CrashClone(vfs.CrashCloneCfg{})
-		refuses("the ticket again", "already been taken", a.site(spare).Take(ticket))
+		refuses("the ticket again", "already been taken", a.site(spare).Take(ticket, true))
 
 		if a.moveTo(0, spare); !a.within(time.Minute, func() bool { return spare.Status().LastSigned > 20 }) {
 			t.Fatal(spare.Status().Reason)

@@ -17,7 +17,10 @@
 
 The code has a checksum over the genesis and the node key, since a record that was given to a mistyped code would be gone.
 
-**Cost.** A planned move takes three commands and a copied file. It no longer needs `recover-signer` or `--void-above`. No format or protocol changes. 4d36357a takes a record that has been handed over for a lost one, and starts.
+**The first version left the data behind** (t-ops-4, found by a model that tested it with real processes). Three of four moved to empty homes while the fourth restarted, and the last 35 heights were only on machines that no longer started.
+The ticket now has the giver's height, and `take` refuses a home with older data. No machine can tell who else is moving, so to fetch the data from peers takes a flag. That has the conditions of a replaced disk.
+
+**Cost.** A planned move takes three commands, and a copy of the ticket and the data. It no longer needs `recover-signer` or `--void-above`. No format or protocol changes. 4d36357a takes a record that has been handed over for a lost one, and starts.
 
 **What is left.** A machine that fails while it has the key cannot hand it over. If its spare is recovered, and the first machine later starts with its old `signer/`, K1 to K5 hold as before. So does the script that showed K1, which moves by `recover-signer`.
 The plan for that is to bind a recovery to the machine that has the key, and to have a validator that wants a cold spare say so beforehand. It needs a model first, and was not tried.
