@@ -3,7 +3,9 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -89,6 +91,7 @@ func (p *pools) termsFor(path string) terms {
 func (s *Server) gate(next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer crashOnPanic()
 		growStack(r.ProtoMajor)
 		// From here on each write has a bound of its own, in place of strayTimeout.
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // fails only if a decorator hides the connection
@@ -121,6 +124,20 @@ func (s *Server) gate(next http.Handler) http.Handler {
 		}
 		c.finish()
 	})
+}
+
+// crashOnPanic ends the process if a handler has panicked, unless that was to abort its reply. The HTTP server would
+// recover, and the node would go on with state that is half changed, and with whatever locks the handler held.
+func crashOnPanic() {
+	switch cause := recover(); cause {
+	case nil:
+	case http.ErrAbortHandler:
+		panic(cause)
+	default:
+		report := fmt.Sprintf("%v\n\nin a call of the API:\n%s", cause, debug.Stack())
+		go func() { panic(report) }()
+		select {}
+	}
 }
 
 // growStack gives a call's new goroutine the stack that it will need, while there are few frames to move.

@@ -1,6 +1,9 @@
 package api_test
 
 import (
+	"os"
+	"os/exec"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -29,5 +32,21 @@ func TestAPanicInTheCheckOfASubmissionRefusesOnlyThat(t *testing.T) {
 	chain.Commit(apitest.Plan{})
 	if s.finish(); len(s.receipts) != 1 {
 		t.Errorf("the same stream then got %d receipts, want 1", len(s.receipts))
+	}
+}
+
+func TestAnyOtherPanicOfAHandlerEndsTheProcess(t *testing.T) {
+	const variable = "PANIC_IN_A_HANDLER"
+	if os.Getenv(variable) != "" {
+		chain, node := start(t)
+		node.Set(apitest.Health{Panics: true})
+		_, err := node.Service.DryRun(t.Context(), connect.NewRequest(&apiv1.DryRunRequest{Transaction: chain.Sign(0, 5, sink).Bytes}))
+		t.Logf("the node has lived on, and the call has ended with %v", err)
+		return
+	}
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", t.Name())
+	cmd.Env = append(os.Environ(), variable+"=yes", "TMPDIR="+t.TempDir())
+	if output, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(output), "panic: on purpose") || !strings.Contains(string(output), "(*Server).DryRun") {
+		t.Errorf("it ends with %v:\n%s", err, output)
 	}
 }

@@ -88,7 +88,7 @@ type Health struct {
 	Full *lane.ShareError
 	// Lose makes the lane drop what it admits. Trust makes it skip signatures.
 	Lose, Trust bool
-	// Panics makes the executor panic at every submission.
+	// Panics makes the executor panic at every submission and dry run.
 	Panics bool
 }
 
@@ -335,6 +335,9 @@ func (x executor) hang() {
 // DryRun pretends that each leg writes its call and leaves a coin.
 func (x executor) DryRun(_ context.Context, tx *format.Tx) (execute.Trace, error) {
 	x.hang()
+	if x.health.Load().Panics {
+		panic("on purpose")
+	}
 	trace := execute.Trace{Height: x.Height()}
 	if tx.Verify() {
 		trace.Outcome = format.Reject(0, "signed", "the node could have submitted this")
