@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -169,6 +170,22 @@ func (b *backfill) survey(ctx context.Context, calls *sync.WaitGroup, w plan.Wan
 		calls.Go(func() { b.hear(ctx, peer, e, q) })
 	}
 	return nil
+}
+
+// firstCopied returns the height from which on half of the peers that have answered say that they hold history, or zero if none has.
+func (b *backfill) firstCopied() format.Height {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	var firsts []format.Height
+	for _, e := range b.exchanges {
+		if e.last.first > 0 {
+			firsts = append(firsts, e.last.first)
+		}
+	}
+	if slices.Sort(firsts); len(firsts) == 0 {
+		return 0
+	}
+	return firsts[(len(firsts)-1)/2]
 }
 
 func (b *backfill) hear(ctx context.Context, peer mesh.Peer, e *exchange, q request) {
