@@ -37,8 +37,9 @@ var errArchiveOld = errors.New("stop the node and put back a newer archive/, or 
 // An archive keeps every committed state on disk, and needs nothing else to read them. A root is written after
 // its cells, so whatever a crash leaves is complete. One goroutine at a time writes it, while any may read.
 type archive struct {
-	last     state // the last that it has been given; held
-	line     line  // which has that
+	last     state         // the last that it has been given; held
+	line     line          // which has that
+	found    format.Height // its newest height when it was opened
 	oldest   atomic.Uint64
 	sequence pebblefs.Sequence
 	fs       vfs.FS
@@ -152,6 +153,11 @@ func (a *archive) checkReaches(saved state) error {
 
 // leaveArchive lets any archive of an earlier run fall behind the state, and still open later.
 func leaveArchive(o Options) error {
+	if isGuarded(o) {
+		if err := o.FS.Remove(guardNote(o)); err != nil {
+			return err
+		}
+	}
 	note, err := pebblefs.PinNote(o.FS, archiveDir(o))
 	if note == "" {
 		return err

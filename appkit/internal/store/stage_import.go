@@ -28,6 +28,9 @@ func (s *Store) HeldRanges() (protocol.Held, error) {
 	g.use.Lock()
 	defer g.use.Unlock()
 	g.busy.Store(true) // First, so that no commit goes unnoticed.
+	if err := s.checkMaySkip(); err != nil {
+		return protocol.Held{}, err
+	}
 	head, err := s.rebaseStage()
 	if err != nil {
 		return protocol.Held{}, err
