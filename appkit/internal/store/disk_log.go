@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -54,11 +56,44 @@ const (
 	roomShare              = 8
 )
 
-// SetReach replaces the heights of [Options.Reach].
+// SetReach is told at each commit how many heights the time of [Options.Reach] holds at the present block interval.
 func (s *Store) SetReach(heights int) {
-	reach := *s.saver.disk.reach.Load()
-	reach.Heights = heights
+	reach := s.saver.disk.reach.Load().towards(heights)
 	s.saver.disk.reach.Store(&reach)
+}
+
+// towards returns the reach after one more height, of which so many would fill its time. If that is fewer than
+// it has, the log's older heights were shorter, and it gives up only as many as took the time of the new one.
+func (r Reach) towards(heights int) Reach {
+	exact := float64(heights)
+	if had := float64(r.Heights) - r.rounded; had > exact && heights > 0 {
+		exact = had + 1 - had/exact
+	}
+	r.Heights = int(math.Round(exact))
+	r.rounded = float64(r.Heights) - exact
+	return r
+}
+
+// A savedReach lets a start go on with the heights that [Store.SetReach] had come to, unless the operator has changed the time.
+type savedReach struct{ Heights, Bytes int64 }
+
+func (d *disk) loadReach() error {
+	b, closer, err := d.db.Get([]byte(reachKey))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return explain(err)
+	}
+	defer closer.Close()
+	var saved savedReach
+	if _, err := binary.Decode(b, binary.BigEndian, &saved); err != nil {
+		return errDamaged
+	}
+	if reach := *d.reach.Load(); saved.Bytes == reach.Bytes {
+		reach.Heights = int(saved.Heights)
+		d.reach.Store(&reach)
+	}
+	return nil
 }
 
 func (d *disk) currentReach() Reach {
@@ -106,6 +141,9 @@ func (d *disk) scan(prefix byte, yield func(key, value []byte) error) error {
 
 // loadLog reads the list of the segments that lead to the saved state without a gap.
 func (d *disk) loadLog(saved state) error {
+	if err := d.loadReach(); err != nil {
+		return err
+	}
 	var segments []*segment
 	err := d.scan(segmentPrefix, func(_, value []byte) error {
 		s, err := codec.Parse(value, readSegment)

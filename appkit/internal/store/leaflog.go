@@ -194,7 +194,8 @@ func (l *leafLog) readCell(key []byte, yield func(record)) error {
 type Reach struct {
 	Heights int
 	Bytes   int64
-	spare   int64 // zero for spareBytes; only tests with tiny disks set it
+	rounded float64 // by how much Heights is above the exact number: see [Reach.towards]
+	spare   int64   // zero for spareBytes; only tests with tiny disks set it
 }
 
 // outOfReach returns how many of the first segments may go. Those with any of the last least heights may not.
