@@ -192,3 +192,23 @@ func TestARestartedDissenterKnowsItsHeightAndEvidenceAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAFollowerDoesNotDissentOverAnApplicationThatItOmits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		odd := c.nodes[3]
+		odd.restart("a", wrongVault(500))
+		time.Sleep(5 * time.Second)
+		c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		c.decide(0)
+		for _, omitted := range []bool{true, false} {
+			odd.stop()
+			odd.follower, odd.omits = true, func(part format.Part) bool { return omitted && part == partOf("a") }
+			odd.start()
+			time.Sleep(5 * time.Second)
+			if status := odd.Status(); status.Ready != omitted || status.Applications[partOf("a")].Dissenting == omitted {
+				t.Errorf("omitted is %t, and its status is %+v", omitted, status)
+			}
+		}
+	})
+}
