@@ -29,13 +29,13 @@ type pools struct {
 	// Each call has a place in one of these.
 	submissions, receiptWaits       *fair.Pool // Submit, before and after admission
 	submitStreams, megablockStreams *fair.Pool
-	watchStreams                    *fair.Pool
+	watchStreams                    *fair.Pool // each with up to 400 KB of accounts
 	reads                           *fair.Pool // the web page's too
 	probes                          *fair.Pool // of health
 
 	// These count encoded bytes. With its copies and its decoded form, a message
 	// takes about four times as many.
-	requestBytes *fair.Pool // from before a request is read until its call ends
+	requestBytes *fair.Pool // from before a request is read until its call ends, or its watch begins
 	batchBytes   *fair.Pool // of submit streams, from before a message is read until it is in the inbox
 	inboxBytes   *fair.Pool // of those, until they are answered
 	refusalBytes *fair.Pool // of their refusals, until those are sent

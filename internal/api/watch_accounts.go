@@ -33,6 +33,9 @@ func (s *Server) Watch(ctx context.Context, request *connect.Request[apiv1.Watch
 	if err != nil {
 		return err
 	}
+	// A watch lasts, and its place covers its accounts.
+	request.Msg.Accounts = nil
+	callOf(ctx).dropMessage()
 	// The headers go now, since the first height may be a while.
 	if err := stream.Send(nil); err != nil {
 		return err
