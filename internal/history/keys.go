@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -54,6 +55,18 @@ func writeKeyPieces(b *pebble.Batch, pieces []keyset.Piece) {
 // dropEndedKeys deletes the logs that have long ended at a time of the chain, which history has reached.
 func (s *Store) dropEndedKeys(time int64) error {
 	return s.dropPieces(keyPieceKey(0, 0), keyPieceKey(max(keyset.MinuteOf(time), keptKeyMinutes)-keptKeyMinutes, 0))
+}
+
+// piecesSize estimates the bytes that all pieces take in the database's tables.
+func (s *Store) piecesSize() int64 {
+	var size uint64
+	if s.db.call(func() (err error) {
+		size, err = s.db.pebble.EstimateDiskUsage(keyPieceKey(0, 0), keyPieceKey(keyset.Rows, math.MaxUint64))
+		return err
+	}) != nil {
+		return 0 // Whoever reads that table reports the fault.
+	}
+	return int64(size)
 }
 
 // sweptRows says that the log of the rows needed no piece below a height, as of a minute.
