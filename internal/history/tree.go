@@ -96,39 +96,65 @@ func (s *Store) ProveHeight(height format.Height, anchor *certificate.Certificat
 // indexEarlier gives the heights from before format 4 their entries, once the council has named their root. It goes upward
 // from the first, so it waits at any that the store lacks. It saves its place, and rests half of the time.
 func (s *Store) indexEarlier(ctx context.Context) error {
-	saved, err := s.db.get(earlierKey)
-	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
-		return err
-	}
-	tree, _ := format.ParseHeightTree(saved) // Without one it begins below.
 	for rest := pruneEvery; wait.Sleep(ctx, rest); {
-		root, began := s.Book().Newest().HeightRoot(genesis.TagEarlierHeights), s.stopwatch()
-		if tree.First() != root.First {
-			tree = format.NewHeightTree(root.First)
-		}
-		var run []*certificate.Certificate
-		for height := tree.Next(); root.Covers(height) && len(run) < earlierStep; height++ {
-			c, err := s.Certificate(height)
-			if err != nil {
-				break
-			}
-			run = append(run, c)
-		}
-		if rest = pruneEvery; len(run) == 0 {
-			continue
-		}
-		if err := s.db.commit(func(b *pebble.Batch) {
-			for _, c := range run {
-				tree = tree.With(writeStep(b, c, tree.Encode()))
-			}
-			set(b, earlierKey, tree.Encode())
-		}); err != nil {
+		began := s.stopwatch()
+		indexed, err := s.indexEarlierStep(s.Book().Newest().HeightRoot(genesis.TagEarlierHeights))
+		if err != nil {
 			return err
+		} else if rest = pruneEvery; indexed {
+			rest = s.stopwatch() - began
 		}
-		if own := tree.Root(); own.Last == root.Last && own != root {
-			s.logger.Warn("the council's root of the earlier heights is not that of this node's history: see 'megablock amend earlier-heights'")
-		}
-		rest = s.stopwatch() - began
 	}
 	return nil
+}
+
+// indexEarlierStep gives some more of the heights below a root their entries, and reports whether there were any.
+func (s *Store) indexEarlierStep(root format.HeightRoot) (bool, error) {
+	if !root.Covers(root.First) {
+		return false, nil
+	}
+	s.moving.Lock() // [Store.Extend] may take the place back.
+	defer s.moving.Unlock()
+	tree, err := s.earlierPlace()
+	if err != nil {
+		return false, err
+	}
+	// An earlier release kept its place when it fetched pruned heights again.
+	_, unheld := s.Certificate(root.First)
+	if _, err := s.db.get(key(root.First, kindTree)); tree.First() != root.First || unheld == nil && errors.Is(err, pebble.ErrNotFound) {
+		tree = format.NewHeightTree(root.First)
+	}
+	var run []*certificate.Certificate
+	for height := tree.Next(); root.Covers(height) && len(run) < earlierStep; height++ {
+		c, err := s.Certificate(height)
+		if err != nil {
+			break
+		}
+		run = append(run, c)
+	}
+	if len(run) == 0 {
+		return false, nil
+	}
+	if err := s.db.commit(func(b *pebble.Batch) {
+		for _, c := range run {
+			tree = tree.With(writeStep(b, c, tree.Encode()))
+		}
+		set(b, earlierKey, tree.Encode())
+	}); err != nil {
+		return false, err
+	}
+	if own := tree.Root(); own.Last == root.Last && own != root {
+		s.logger.Warn("the council's root of the earlier heights is not that of this node's history: see 'megablock amend earlier-heights'")
+	}
+	return true, nil
+}
+
+// earlierPlace returns the tree of the heights that [Store.indexEarlier] has passed, which is zero if it has not begun.
+func (s *Store) earlierPlace() (format.HeightTree, error) {
+	saved, err := s.db.get(earlierKey)
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		return format.HeightTree{}, err
+	}
+	tree, _ := format.ParseHeightTree(saved) // Without one it begins below.
+	return tree, nil
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
@@ -90,4 +91,37 @@ func TestProofsAfterASnapshotAndItsBackfill(t *testing.T) {
 	for g.backfill(g.heights, 7) {
 	}
 	g.wantProofs(1, 209, true)
+}
+
+func TestEarlierHeightsThatAreFetchedAgainGetTheirEntriesAgain(t *testing.T) {
+	for name, placeStays := range map[string]bool{"by this release": false, "by an earlier one": true} {
+		g, disk := historytest.Genesis(4, 1, window), vfs.NewMem()
+		old := &grove{fixture: open(t, g, disk, Retention{Age: time.Second}), chain: historytest.NewChain(g)}
+		old.grow(3*minHeights, true)
+		tree := format.NewHeightTree(1)
+		for _, h := range old.heights[:2*minHeights] {
+			tree = tree.With(h.Manifest.Leaf(h.HeaderTime).Hash())
+		}
+		index := func(f *fixture) {
+			for must.Get(f.indexEarlierStep(tree.Root())) {
+			}
+			for height := format.Height(1); tree.Root().Covers(height); height++ {
+				if _, err := f.path(height, tree.Root()); err != nil {
+					t.Fatalf("%s: height %d: %v", name, height, err)
+				}
+			}
+		}
+		index(old.fixture)
+		old.Retain(old.chain.Height())
+		old.check(old.Prune())
+		old.close()
+
+		archive := open(t, g, disk, Retention{})
+		for archive.backfill(old.heights, 50) {
+		}
+		if placeStays {
+			archive.check(archive.db.commit(func(b *pebble.Batch) { set(b, earlierKey, tree.Encode()) }))
+		}
+		index(archive)
+	}
 }
