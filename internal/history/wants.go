@@ -30,6 +30,8 @@ type Wants struct {
 	// Claimed are those of Blocks that are wanted only because an archive may lack them. Other validators keep them
 	// for that reason, and their disks may be replaced next. What only an archive has need not come back.
 	Claimed heights.Set
+	// Further are those below Blocks that a retention by size may yet have room for. Its estimate goes by the heights above, which may be far larger.
+	Further heights.Set
 	// Results are held but for some results. Those go to [Store.AddResults], and then [Store.Reclaim] is told.
 	Results heights.Set
 	// Tight means that a range of Blocks may be filled only from its top, since pruning would
@@ -69,6 +71,9 @@ func (s *Store) Wants() (Wants, error) {
 	bound := s.retention.Bytes
 	if w.Tight = room == 0 || bound > 0 && s.lastingSize() > bound-2*bound/pruneSteps; !w.Tight {
 		w.Blocks = w.Blocks.Plus(gaps.Within(newest(room)).Within(heights.From(held.holeTop + 1)))
+	}
+	if bound > 0 && room > 0 {
+		w.Further = gaps.Within(heights.From(held.holeTop + 1)).Minus(w.Blocks)
 	}
 	w.Claimed = gaps.Within(s.claimed()).Within(heights.From(held.holeTop + 1)).Minus(w.Blocks)
 	w.Blocks = w.Blocks.Plus(w.Claimed)

@@ -71,10 +71,15 @@ func (s *Source) Status() Status {
 }
 
 // Sought returns the heights that history lacks in whole or in part, and that some peer in reach lists or may have.
+// While the backfill goes on, that includes those for which the retention may yet turn out to have room.
 // One that has long failed to supply them does not count here, though it does for [Status.Backfill].
 func (s *Source) Sought() heights.Set {
-	_, w, _ := s.backfill.wants() // The backfill itself meets any fault.
+	all, w, _ := s.backfill.wants() // The backfill itself meets any fault.
 	open, _ := s.backfill.open(w, s.backfill.longFailing()...)
+	if len(open.Sets[plan.Blocks]) > 0 && len(all.Further) > 0 {
+		w.Sets[plan.Blocks] = all.Blocks.Plus(all.Further)
+		open, _ = s.backfill.open(w, s.backfill.longFailing()...)
+	}
 	return open.Sets[plan.Blocks].Plus(open.Sets[plan.Results])
 }
 
