@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"tidewater.example/megablock/internal/base/durable"
 )
 
@@ -39,7 +37,7 @@ func checkPresent(o Options, saved state) error {
 	if saved.height == 0 || !isGuarded(o) {
 		return nil
 	}
-	if found, err := pebble.Peek(archiveDir(o), o.FS); errors.Is(err, fs.ErrNotExist) || err == nil && !found.Exists {
+	if names, err := o.FS.List(archiveDir(o)); errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
 		return lostArchive(o)
 	}
 	return nil // Opening it meets any other fault.
