@@ -102,6 +102,9 @@ func (s *Store) inspect(height format.Height) error {
 		}
 		return s.readLogged(height)
 	})
+	if err != nil { // A copy in memory would pass for a sound one on disk.
+		s.batches.forget(func(cached format.Height) bool { return cached == height })
+	}
 	if errors.Is(err, batchlog.ErrNotFound) && s.NoteLoss(height, err) {
 		s.logs.live.CountDamage()
 		err = nil

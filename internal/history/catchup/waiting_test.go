@@ -123,7 +123,7 @@ func TestTheStatusNamesDamagedHeightsThatNoPeerHas(t *testing.T) {
 		if s.readData(1) == nil {
 			t.Fatal("the first height is in a cache")
 		}
-		if runFor(t, s, time.Minute); !strings.Contains(s.Status().Detail, "lost the transactions of 1 heights from 1") {
+		if runFor(t, s, time.Minute); !strings.Contains(s.Status().Detail, "lost the transactions of 90 heights from 1 to 90") {
 			t.Errorf("its status is %+v", s.Status())
 		}
 	})
