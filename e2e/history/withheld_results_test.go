@@ -55,7 +55,7 @@ func (m resultsMiser) Serve(topic mesh.Topic, answer func(context.Context, mesh.
 	})
 }
 
-// The ledger dies on the three honest validators between their votes on a height and its commit, and is mended
+// The three honest validators crash between their votes on a height and its commit, and their ledger is mended only
 // a gigabyte later. The faulty validator's copy has lived, so it alone can offer a snapshot. It needs 4.5 GiB of disk.
 func TestASnapshotOfAnApplicationSkipsNoResultsThatOnlyAReplayCanBring(t *testing.T) {
 	n := NewNetworkOf(t, append(BuiltIn("ledger"), genesis.Application{Name: "counter"}), 1, 1, 1, 1)
@@ -99,17 +99,18 @@ func TestASnapshotOfAnApplicationSkipsNoResultsThatOnlyAReplayCanBring(t *testin
 		// On loopback a vote takes a moment. Here it takes a second, since one validator pauses and the faulty one is late.
 		newest := payUntil(t, n.Connect(faulty), func() {
 			Signal(syscall.SIGSTOP, honest[2])
-			defer Signal(syscall.SIGCONT, honest[2])
 			time.Sleep(time.Second + time.Duration(attempt)*7*time.Millisecond)
 			late.Lock()
 			defer late.Unlock()
 			time.Sleep(200 * time.Millisecond)
-			defer time.Sleep(800 * time.Millisecond)
 			Check(t, os.Remove(o.gate))
-			for _, v := range honest {
-				Check(t, syscall.Kill(AwaitPID(t, v.Home.ApplicationPIDFile("ledger")), syscall.SIGKILL))
-			}
+			Kill(honest...) // A node that outlived its application would still have the results.
 		})
+		Start(honest...)
+		reached := n.Highest()
+		for _, v := range honest {
+			v.AwaitHeight(reached + 2*replica.NearHeights)
+		}
 		if newest != nil && nobodyHas(newest) {
 			saved = newest
 			t.Logf("attempt %d has fallen between a vote and its commit", attempt)
