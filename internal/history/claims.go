@@ -252,7 +252,7 @@ func (s *Store) Holdings() (Holdings, error) {
 	s.mu.RLock()
 	h := Holdings{s.extent, slices.Clone(s.marks[:s.parts()])}
 	s.mu.RUnlock()
-	h.lacking = h.lacking.Plus(heights.Above(0, s.unscrubbed())).Plus(s.Damaged()).Plus(s.unsoundHeights())
+	h.lacking = h.lacking.Plus(heights.Above(0, s.unscrubbed())).Plus(s.Damaged()).Plus(s.Unsound())
 	for part, m := range h.marks {
 		h.lacking = h.lacking.Plus(heights.Above(max(s.late[part].complete(), m.checked, h.oldest()-1), h.last))
 	}

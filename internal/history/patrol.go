@@ -135,7 +135,8 @@ func (s *Store) setUnsound(height format.Height, cause error) error {
 	return s.db.commit(func(b *pebble.Batch) { set(b, unsoundKey, codec.AppendList(nil, u.heights, heights.Range.Append)) })
 }
 
-func (s *Store) unsoundHeights() heights.Set {
+// Unsound returns the heights that a [Store.Patrol] could not read, and that are not merely [Store.Damaged].
+func (s *Store) Unsound() heights.Set {
 	s.unsound.mu.Lock()
 	defer s.unsound.mu.Unlock()
 	return s.unsound.heights

@@ -93,7 +93,7 @@ func TestAnArchiveWithADamagedTableStaysUpAndClaimsItsHeights(t *testing.T) {
 		if from := must.Get(f.Holdings()).FirstLacking(1, 1); from > 7 {
 			t.Errorf("it claims from %d", from)
 		}
-		if lost := f.unsoundHeights(); !lost.Has(7) || lost.Count() > 3 {
+		if lost := f.Unsound(); !lost.Has(7) || lost.Count() > 3 {
 			t.Errorf("it has found %v unsound", lost)
 		}
 	})

@@ -63,6 +63,9 @@ func (s *Source) Status() Status {
 		details = append(details, fmt.Sprintf("the disk has lost the transactions of %d heights from %d to %d: unless a peer supplies them, put back its batch files from a backup",
 			damaged.Count(), damaged[0].Base+1, damaged.Top().Last))
 	}
+	if unsound := s.history.Unsound(); len(unsound) > 0 {
+		details = append(details, fmt.Sprintf("the disk fails to read %d heights from %d to %d: start another archive, or restore a backup", unsound.Count(), unsound[0].Base+1, unsound.Top().Last))
+	}
 	for _, laggard := range s.history.Laggards() {
 		details = append(details, laggard.String())
 	}
