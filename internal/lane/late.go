@@ -64,7 +64,7 @@ func (l *Lanes) keepLate(r *request) {
 	if len(r.offered) == 0 || isForTranscript(r.wants) {
 		return
 	}
-	offers := parseBatches(r.offered)
+	offers := l.parseBatches(r.offered)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, w := range r.wants {

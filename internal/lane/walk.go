@@ -67,7 +67,7 @@ func (w *walk) advance(offered [][]byte) (wants []want, err error) {
 			w.lanes.checkable.Ring()
 		}
 	}()
-	offers := parseBatches(offered)
+	offers := w.lanes.parseBatches(offered)
 	for i := range w.runs {
 		t := &w.runs[i]
 		for t.Count > 0 {
@@ -88,10 +88,10 @@ func (w *walk) advance(offered [][]byte) (wants []want, err error) {
 }
 
 // parseBatches returns by digest those offers that are batches.
-func parseBatches(offered [][]byte) map[format.Hash]*format.Batch {
+func (l *Lanes) parseBatches(offered [][]byte) map[format.Hash]*format.Batch {
 	batches := make(map[format.Hash]*format.Batch, len(offered))
 	for _, encoded := range offered {
-		if b, err := format.ParseBatch(encoded); err == nil {
+		if b, err := l.parseBatch(encoded); err == nil {
 			batches[b.Digest] = b
 		}
 	}

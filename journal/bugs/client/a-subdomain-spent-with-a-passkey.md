@@ -15,3 +15,11 @@ A browser also allows one request at a time, so payments that were made together
 **Cost.** 32 bytes in each transaction that lists such a key. A wallet that moves to another origin must change its accounts' locks first. The accounts of the first form stay open to subdomains until they are bound, since nothing on the chain says where they belong.
 
 **Tests.** `TestABoundPasskeySignsOnlyAtItsOrigin`, `TestAPasskeySignsOnlyAtItsOriginAndAnOldOneCanBeBound`, `TestABoundPasskeyWaitsForFormat5`.
+
+## The fix's own bug
+
+A model that tested the upgrade had a faulty follower pass on a transaction with the new kind of key, under format 4. The new validators ordered and rejected it, and 4d36357a, which cannot parse that batch, stood below the height for good.
+Refusing the form at the door binds only honest nodes. So until format 5 is announced, the lanes take such a batch for malformed, whether it is sent, handed off, passed on by a follower or fetched for a proposal. The refusal is not remembered, and blames nobody.
+No form that 4d36357a judges alike can do: the binding must be in the key's name, and it would take any other name's signature for forged.
+
+**Test.** `TestUntilFormat5IsAnnouncedNoPeerBringsInWhatTheReleaseBeforeCannotParse`.
