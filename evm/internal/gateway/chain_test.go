@@ -251,6 +251,14 @@ type process struct {
 }
 
 func (c *chain) startGateway(disk *vfs.MemFS) *process {
+	p, err := c.tryGateway(disk)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return p
+}
+
+func (c *chain) tryGateway(disk *vfs.MemFS) (*process, error) {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	serving, ended := make(chan *Gateway), make(chan error)
 	config := Config{Instance: "evm", Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), GasPrice: new(big.Int), Log: slog.New(slog.DiscardHandler)}
@@ -265,11 +273,10 @@ func (c *chain) startGateway(disk *vfs.MemFS) *process {
 	case g := <-serving:
 		p := &process{eth{g}, c, disk, sync.OnceFunc(func() { cancel(); <-ended })}
 		c.t.Cleanup(p.stop)
-		return p
+		return p, nil
 	case err := <-ended:
 		cancel()
-		c.t.Fatal(err)
-		return nil
+		return nil, err
 	}
 }
 

@@ -29,6 +29,8 @@ func (g *Gateway) follow(ctx context.Context) error {
 		case isPruned(err) && from == t.Next:
 			return fmt.Errorf("the index cannot go on: name an archive with --node. Or remove %s to begin at the oldest height "+
 				"that is kept, which also forgets the transactions that wait: %w", g.Dir, err)
+		case errors.Is(err, errOtherHistory) && t.Latest > 0 && from == t.block.Height+1:
+			return g.misfit(err)
 		case isPruned(err), errors.Is(err, errGap):
 			g.Log.Warn("a node has left out some of the instance's history, which is read again; if this lasts, name other nodes", "error", err)
 		default:
@@ -38,6 +40,13 @@ func (g *Gateway) follow(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// errOtherHistory marks a gap in entries that an honest validator has vouched for.
+var errOtherHistory = errors.New("the index does not fit the network's history")
+
+func (g *Gateway) misfit(err error) error {
+	return fmt.Errorf("%w. If heights were voided, remove %s, which also forgets the transactions that wait", err, g.Dir)
 }
 
 func isPruned(err error) bool {
@@ -62,14 +71,17 @@ func (g *Gateway) followFrom(ctx context.Context, from format.Height) error {
 			g.Log.Warn("the instance's history cannot be read, and is tried again", "error", err)
 			continue
 		}
+		vouched = vouched && page.Agreement >= client.OfAThird
 		var current time.Time
 		for _, entry := range page.Entries {
-			if err := a.add(entry.Tx, entry.Receipt.Receipt); err != nil {
+			if err := a.add(entry.Tx, entry.Receipt.Receipt); err != nil && vouched {
+				return fmt.Errorf("%w: %w", errOtherHistory, err)
+			} else if err != nil {
 				return err
 			}
 			current = time.UnixMilli(entry.Certificate.HeaderTime)
 		}
-		if vouched = vouched && page.Agreement >= client.OfAThird; !vouched && page.Done {
+		if !vouched && page.Done {
 			if vouched, err = g.matchesHead(ctx, &a, page.Next.Height-1); err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"math/big"
 	"testing"
 	"time"
@@ -47,6 +48,21 @@ func TestAnIndexThatIsPastAMissingBlockGoesBack(t *testing.T) {
 		c.change(func() { c.omits = nil })
 		c.startGateway(disk).wantReceipt(crypto.Keccak256Hash(payment))
 	})
+}
+
+// A second chain stands for one that has voided the index's last block, and is still short of its height or past that.
+func TestAnIndexOfVoidedHeightsServesNothing(t *testing.T) {
+	for _, since := range []time.Duration{0, time.Minute} {
+		inFakeTime(t, func(t *testing.T) {
+			p := startChain(t).startGateway(vfs.NewCrashableMem())
+			p.wantReceipt(must.Get(p.accept(evmtest.NewWallet("a", 1).SignTx(plain))))
+			disk, voided := p.crash(), startChain(t)
+			time.Sleep(since)
+			if _, err := voided.tryGateway(disk); !errors.Is(err, errOtherHistory) {
+				t.Errorf("after %v its start ends with %v", since, err)
+			}
+		})
+	}
 }
 
 func TestACrashOfAnIdleGatewayLosesOnlySecondsOfProgress(t *testing.T) {

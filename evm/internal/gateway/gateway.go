@@ -156,6 +156,9 @@ func (g *Gateway) open(ctx context.Context) (format.Height, error) {
 	if err != nil {
 		return 0, fmt.Errorf("%s must be an EVM instance, and %s able to pay for its legs: %w", g.Instance, format.AddressOf(g.Key).Checksummed(), err)
 	}
+	if stored != nil && receipt.Height < stored.Next {
+		return 0, g.misfit(fmt.Errorf("%w: it has height %d, which the network has only now reached", errOtherHistory, receipt.Height))
+	}
 	if stored == nil {
 		head, err := g.head(ctx, 0)
 		if err != nil {
