@@ -89,22 +89,19 @@ func (b *Books) CheckRecovered(nodes ...*Node) {
 // MoveKeyAway gives a validator's consensus key to a remote signer with the guards of both CometBFT's and tmkms,
 // and returns how to start that.
 func (v *Node) MoveKeyAway(listen string, dial privval.SocketDialer) (start func() (stop func())) {
-	return v.moveKeyAway(listen, dial, false)
+	startAs := v.MoveKeyToLenientSigner(listen, dial)
+	return func() func() { return startAs(false) }
 }
 
-// MoveKeyToLenientSigner is [Node.MoveKeyAway] with only CometBFT's guard, since tmkms's halts the nodes of 4d36357a.
-func (v *Node) MoveKeyToLenientSigner(listen string, dial privval.SocketDialer) (start func() (stop func())) {
-	return v.moveKeyAway(listen, dial, true)
-}
-
-func (v *Node) moveKeyAway(listen string, dial privval.SocketDialer, lenient bool) (start func() (stop func())) {
+// MoveKeyToLenientSigner is [Node.MoveKeyAway] for a signer that may start with only CometBFT's guard, since tmkms's halts the nodes of 4d36357a.
+func (v *Node) MoveKeyToLenientSigner(listen string, dial privval.SocketDialer) (start func(lenient bool) (stop func())) {
 	key, err := keyfile.Load(v.Home.ConsensusKeyFile())
 	Check(v.T, err)
 	Check(v.T, os.Remove(v.Home.ConsensusKeyFile()))
 	v.Configure(func(c *config.Config) { c.Signer.Listen = listen })
 	signer := stocksigner.New(v.Genesis.Hash().String()[:50], key, v.T.TempDir())
-	signer.Lenient = lenient
-	return func() func() {
+	return func(lenient bool) func() {
+		signer.Lenient.Store(lenient)
 		end, err := signer.Serve(dial)
 		Check(v.T, err)
 		stop := sync.OnceFunc(func() { Check(v.T, end()) })

@@ -78,8 +78,8 @@ func TestANetworkOfTheLastReleaseRollsToThisOne(t *testing.T) {
 	socket := filepath.Join(must.Get(os.MkdirTemp("", "signer")), "s") // short enough
 	t.Cleanup(func() { Check(t, os.RemoveAll(filepath.Dir(socket))) })
 	remote := validators[3]
-	startSigner := remote.MoveKeyAway("unix://"+socket, privval.DialUnixFn(socket))
-	stopSigner := startSigner()
+	startSigner := remote.MoveKeyToLenientSigner("unix://"+socket, privval.DialUnixFn(socket))
+	stopSigner := startSigner(true)
 	Start(n.Nodes...)
 	AwaitReady(n.Nodes...)
 	n.AwaitCharter(HasEveryOperator)
@@ -111,7 +111,7 @@ func TestANetworkOfTheLastReleaseRollsToThisOne(t *testing.T) {
 	}
 	StopCleanly(remote)
 	stopSigner() // CometBFT's own signer does not dial again.
-	startSigner()
+	startSigner(false)
 	remote.Program = Megablock()
 	Start(remote)
 	AwaitReady(remote)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
@@ -21,7 +22,7 @@ type Signer struct {
 	chainID string
 	vault   *oneBlock
 	// Lenient leaves out all but CometBFT's own guard, as the nodes of 4d36357a need.
-	Lenient bool
+	Lenient atomic.Bool
 	// Takes is the least time that a request takes, including the signer's own sync.
 	Takes time.Duration
 }
@@ -43,7 +44,7 @@ func (s *Signer) Serve(dial privval.SocketDialer) (stop func() error, err error)
 	server.SetRequestHandler(func(key types.PrivValidator, request pb.Message, chainID string) (pb.Message, error) {
 		due := time.Now().Add(s.Takes)
 		defer func() { time.Sleep(time.Until(due)) }()
-		if s.Lenient {
+		if s.Lenient.Load() {
 			key = s.vault.PrivValidator
 		}
 		return privval.DefaultValidationRequestHandler(key, request, chainID)
