@@ -126,9 +126,11 @@ func TestTheOperatorsHandbook(t *testing.T) {
 
 	t.Log("a machine is lost, and replaced from its backup")
 	lost := machines[0]
-	lost.run(h.block("tar -c"))
+	keys, volume := filepath.Join(lost.home, "keys"), filepath.Join(t.TempDir(), "keys")
 	lost.service.Stop()
-	Check(t, errors.Join(os.RemoveAll(lost.home), os.Mkdir(lost.home, 0o700)))
+	Check(t, errors.Join(os.Rename(keys, volume), os.Symlink(volume, keys))) // as if they lay on another volume
+	lost.run(h.block("tar -c"))
+	Check(t, errors.Join(os.RemoveAll(lost.home), os.RemoveAll(volume), os.Mkdir(lost.home, 0o700)))
 	lost.run(h.block("tar -x"))
 
 	t.Log("two of the four lose their signers' records")
