@@ -93,6 +93,9 @@ func (r reading) roots(ctx context.Context, l *link) (*Certificate, error) {
 		return nil, err
 	}
 	if reply.GetCombinedRoot() != certificate.Manifest.Root.String() {
+		if r.verifier.isReplacedAt(ctx, l, certificate) {
+			return nil, unverifiable("height %d: %w", reply.GetHeight(), ErrReplaced)
+		}
 		return nil, unverifiable("the combined root of height %d is not the certified one", reply.GetHeight())
 	}
 	return certificate, nil

@@ -5,6 +5,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -14,6 +15,22 @@ import (
 	"tidewater.example/megablock/internal/consensus/certificate"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
+
+// ErrReplaced is in the setbacks of [Client.Roots] if a quorum has certified another megablock at a height than the one
+// that this client has seen, as after a recovery that voided it. The client keeps to the first, and only a new one follows the second.
+var ErrReplaced = errors.New("the validators have certified another megablock than the one that this client has seen")
+
+// isReplacedAt reports whether an endpoint has a certificate of another megablock at the height of a known one.
+func (v *Verifier) isReplacedAt(ctx context.Context, l *link, known *Certificate) bool {
+	response, err := l.service.GetRoots(ctx, connect.NewRequest(&apiv1.GetRootsRequest{Height: uint64(known.Manifest.Height), Proof: new(apiv1.Proof)}))
+	if err != nil {
+		return false
+	}
+	v.verifying.Lock()
+	defer v.verifying.Unlock()
+	decided, err := v.signatures.Verify(response.Msg.GetCertificate().GetEncoding())
+	return err == nil && decided.Height == known.Manifest.Height && decided.Manifest.Root != known.Manifest.Root
+}
 
 // reconsider looks into a reply that has added no link, and whose newest charter may not be the client's.
 func (c *Client) reconsider(ctx context.Context, l *link, reply *apiv1.GetLinksResponse) {

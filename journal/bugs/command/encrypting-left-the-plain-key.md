@@ -14,3 +14,5 @@ leads-9, outside-10 and a part of outside-9, found by model-run tests of 4d36357
 The rest of outside-9 is open: an Ed25519 key in SoftHSM cannot sign a transaction of over 1 KiB.
 
 Tests: `TestEncryptingAKeyLeavesNoPlainFileOfIt`, `TestAnInterruptAtThePromptFailsAndRestoresTheEcho`, `TestAPassphraseOpensItsKeyHoweverItsAccentsAreTyped`, `TestAPassphraseFromAPipeServesEveryKey`.
+
+The script of leads-9 can no longer stage its case, since the command refuses the link, and names its target.

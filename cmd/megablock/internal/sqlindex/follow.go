@@ -188,8 +188,14 @@ func (d *Database) confirm(ctx context.Context, chain Chain, height format.Heigh
 
 // stillHas returns the certificate of a height, and fails unless it has that root and time.
 func stillHas(ctx context.Context, chain Chain, height format.Height, root string, milliseconds int64) (*client.Certificate, error) {
-	c, err := chain.Roots(ctx, client.ReadOptions{Height: height})
-	if err == nil && (c.Manifest.Root.String() != root || c.Manifest.Time != milliseconds) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	c, err := chain.Roots(ctx, client.ReadOptions{Height: height, Setback: func(s client.Setback) {
+		if errors.Is(s.Err, client.ErrReplaced) { // The client would wait for a node with the void height.
+			cancel(client.ErrReplaced)
+		}
+	}})
+	if errors.Is(context.Cause(ctx), client.ErrReplaced) || err == nil && (c.Manifest.Root.String() != root || c.Manifest.Time != milliseconds) {
 		err = fatal{fmt.Errorf("the index's height %d is not the chain's: %w", height, errVoid)}
 	}
 	return c, err
