@@ -22,8 +22,8 @@ import (
 	"tidewater.example/megablock/internal/rules/order"
 )
 
-const amendHelp = `Without a key it says in words what the calls would change, checks that they are safe, and sends nothing.
-With --motion it is an operator's vote. The calls run together once over two thirds of the power have voted for exactly those.
+const amendHelp = `Without --motion or a key it says in words what the calls would change, checks that they are safe, and sends nothing.
+With --motion it is an operator's vote, by default with the home's keys/operator.key. The calls run together once over two thirds of the power have voted for exactly those.
 A vote replaces the operator's last, so one without calls withdraws it. It lapses after a week, or when any motion passes.
 Without --motion the signer acts by itself: as a council that is an account, or as an operator that rotates or moves its own validator.
 
