@@ -2,7 +2,8 @@ package activity
 
 import (
 	"errors"
-	"path/filepath"
+	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -77,12 +78,13 @@ func TestMissingResultsHideOnlyWhatTheyMayConcern(t *testing.T) {
 						t.Errorf("the history of the application itself gives %v", err)
 					}
 					stop()
-					x, stop = f.start(runPostings)
-					for _, r := range x.runs[:len(x.runs)-1] {
-						if r.buckets == nil && r.first <= 7 && 7 <= r.last {
-							t.Errorf("a file has the height that lacks results: %q", must.Get(filepath.Glob(f.dir+"/*")))
+					for _, file := range must.Get(os.ReadDir(f.dir)) {
+						var r run
+						if must.Get(fmt.Sscanf(file.Name(), runName, &r.first, &r.last, &r.count)); r.first <= 7 && 7 <= r.last {
+							t.Errorf("the file %s has the height that lacks results", file.Name())
 						}
 					}
+					x, stop = f.start(runPostings)
 				}
 				time.Sleep(tendEvery)
 				must.Do(f.store.AddResults(7, 1, owed.Results[1]))

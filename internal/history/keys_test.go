@@ -10,6 +10,7 @@ import (
 	"tidewater.example/megablock/internal/rules/order/keyset"
 )
 
+//gate:race never
 func TestThePiecesOfRowsAndKeysCostNoHeights(t *testing.T) {
 	const retention = 128 << 20
 	for _, end := range []keyset.Minute{keyset.Rows, keyset.Rows - 1} {
