@@ -120,7 +120,9 @@ func TestTheReadmeCountsTheOpenBugsOfEachKind(t *testing.T) {
 }
 
 var (
-	// harm has the words in which an entry says that money or safety is at stake. Add those of a new kind of harm.
+	// graveSections are those whose entries all concern money or safety.
+	graveSections = []string{"a-key-signs-twice", "money-is-at-risk", "an-answer-is-wrong", "access-is-too-wide"}
+	// harm has the words in which any other entry says that money or safety is at stake. Add those of a new kind of harm.
 	harm = regexp.MustCompile(`(?i)signs? twice|\bforks?\b|\bforge|\bvoid|data is lost|loses? money|pays? twice|wrong answer|` +
 		`show any chain|applied later|time ahead for good|others' payments|follower is fed`)
 	// A line of the README names each entry that it stands for by quoting some of its words in a comment.
@@ -129,8 +131,9 @@ var (
 
 func TestTheReadmeListsExactlyTheIssuesOfMoneyOrSafety(t *testing.T) {
 	var unlisted []string
-	for _, entries := range knownIssues(t) {
-		unlisted = append(unlisted, slices.DeleteFunc(entries, func(entry string) bool { return !harm.MatchString(entry) })...)
+	for anchor, entries := range knownIssues(t) {
+		isGrave := slices.Contains(graveSections, anchor)
+		unlisted = append(unlisted, slices.DeleteFunc(entries, func(entry string) bool { return !isGrave && !harm.MatchString(entry) })...)
 	}
 	_, listed := splitReadme(t)
 	for _, item := range strings.Split(listed, "\n- ")[1:] {
