@@ -1,7 +1,7 @@
 # What stays open of the bugs that were found at 4d36357a
 
 Models found these bugs by testing and reading, and a model compiled this table from the journal and the marked tests. [The known issues](../../docs/known-issues.md) describe those that stay, without the IDs.
-Of 260 IDs, 95 are mended, 19 partly mended, 123 open, and 20 are limits. Some bugs have two IDs.
+Of 260 IDs, 94 are mended, 24 partly mended, 118 open, and 20 are limits. Some bugs have two IDs.
 "Mended" is the word of its journal entry, and may need format 5 or an application's new rules. A marked test is expected to fail. The K numbers are not those of earlier entries.
 
 | ID | State | Journal | Marked test |
@@ -79,9 +79,9 @@ Of 260 IDs, 95 are mended, 19 partly mended, 123 open, and 20 are limits. Some b
 | leads-2 | mended | [a-dropped-transaction-paid](../bugs/evm/a-dropped-transaction-paid.md) | |
 | leads-3 | partly mended | [a-paid-bundle-was-not-sent](../bugs/evm/a-paid-bundle-was-not-sent.md) | none |
 | leads-4 | mended | [a-deposit-ignored-the-checksum](../bugs/evm/a-deposit-ignored-the-checksum.md) | |
-| leads-5 | mended | [orders-that-bound-too-little-or-too-much](../bugs/applications/orders-that-bound-too-little-or-too-much.md) | |
+| leads-5 | partly mended | [orders-that-bound-too-little-or-too-much](../bugs/applications/orders-that-bound-too-little-or-too-much.md) | none |
 | leads-6 | partly mended | [orders-that-bound-too-little-or-too-much](../bugs/applications/orders-that-bound-too-little-or-too-much.md) | `TestNoFriendBuysOutAProviderThatWasNeverOnTheList` |
-| leads-7 | mended | [an-installed-till-paid-tips](../bugs/applications/an-installed-till-paid-tips.md) | |
+| leads-7 | partly mended | [an-installed-till-paid-tips](../bugs/applications/an-installed-till-paid-tips.md) | none |
 | leads-8 | mended | [half-a-character-made-two-keys-one](../bugs/client/half-a-character-made-two-keys-one.md) | |
 | leads-9 | mended | [encrypting-left-the-plain-key](../bugs/command/encrypting-left-the-plain-key.md) | |
 | leads-10 | mended | [a-liar-showed-an-old-rejection](../bugs/client/a-liar-showed-an-old-rejection.md) | |
@@ -104,18 +104,18 @@ Of 260 IDs, 95 are mended, 19 partly mended, 123 open, and 20 are limits. Some b
 | clients-3 | mended | [a-dropped-transaction-paid](../bugs/evm/a-dropped-transaction-paid.md) | |
 | clients-4 | open | | none |
 | clients-5 | mended | [never-of-abci-bytes](../bugs/command/never-of-abci-bytes.md) | |
-| clients-6 | mended | [stranger-wrote-into-an-index](../bugs/command/stranger-wrote-into-an-index.md) | |
+| clients-6 | mended | [far-deadline-stopped-readers](../bugs/command/far-deadline-stopped-readers.md) | |
 | clients-7 | mended | [a-dropped-transaction-paid](../bugs/evm/a-dropped-transaction-paid.md) | |
 | clients-8 | mended | [an-exported-token-had-no-decimals](../bugs/evm/an-exported-token-had-no-decimals.md) | |
 | clients-9 | mended | [a-repeat-undid-a-cancellation](../bugs/evm/a-repeat-undid-a-cancellation.md) | |
 | clients-10 | mended | [a-call-read-its-slots-one-by-one](../bugs/evm/a-call-read-its-slots-one-by-one.md) | |
 | t-core-1 | mended | [a-backfill-called-pruned-what-it-then-fetched](../bugs/history/a-backfill-called-pruned-what-it-then-fetched.md) | |
 | t-ops-1 | mended | [power-for-a-validator-without-its-signer](../bugs/command/power-for-a-validator-without-its-signer.md) | |
-| t-ops-2 | open | | none |
+| t-ops-2 | mended | [backup-held-only-a-link](../bugs/node/backup-held-only-a-link.md) | |
 | t-ops-3 | mended | [a-new-block-interval-cut-the-reach-of-reads](../bugs/kit/a-new-block-interval-cut-the-reach-of-reads.md) | |
 | t-ops-4 | mended | [planned-fail-back-forks](../bugs/consensus/planned-fail-back-forks.md) | |
-| t-ops-5 | open | | none |
-| t-ops-6 | open | | none |
+| t-ops-5 | mended | [backup-held-only-a-link](../bugs/node/backup-held-only-a-link.md) | |
+| t-ops-6 | mended | [amend-voted-without-a-key](../bugs/command/amend-voted-without-a-key.md) | |
 | K1 | partly mended | [planned-fail-back-forks](../bugs/consensus/planned-fail-back-forks.md) | `TestAQuorumThatFailsBackWithoutAHandOverSignsNothingTwice` |
 | K2 | partly mended | [planned-fail-back-forks](../bugs/consensus/planned-fail-back-forks.md) | none |
 | K3 | partly mended | [planned-fail-back-forks](../bugs/consensus/planned-fail-back-forks.md) | `TestAKeyThatIsAQuorumByItselfAsksItsPeersEvenIfItsMachineHasNeverSigned` |
@@ -132,14 +132,14 @@ Of 260 IDs, 95 are mended, 19 partly mended, 123 open, and 20 are limits. Some b
 | K14 | limit | | none |
 | K15 | partly mended | [a-copy-outlived-its-timeout-and-rejection](../bugs/abci/a-copy-outlived-its-timeout-and-rejection.md) | `TestACosmosTransactionWhoseSignatureFitsOtherBytesStaysRejected` |
 | K16 | mended | [a-copy-outlived-its-timeout-and-rejection](../bugs/abci/a-copy-outlived-its-timeout-and-rejection.md) | |
-| K17 | mended | [a-forgotten-key-paid-again](../bugs/client/a-forgotten-key-paid-again.md) | |
-| K18 | mended | [a-forgotten-key-paid-again](../bugs/client/a-forgotten-key-paid-again.md) | |
+| K17 | partly mended | [a-forgotten-key-paid-again](../bugs/client/a-forgotten-key-paid-again.md) | none |
+| K18 | partly mended | [a-forgotten-key-paid-again](../bugs/client/a-forgotten-key-paid-again.md) | none |
 | K19 | limit | | `TestAClockThatIsSlowByLessThanAHaltDoesNotDelayTheTime` |
 | K20 | limit | | `TestOneRightClockKeepsTheChainsTime` |
 | K21 | partly mended | [old-queries-by-new-rules](../bugs/execution/old-queries-by-new-rules.md) | `TestANetworkThatLacksRulesFromRunsNoOldQueryByNewRules` |
 | K22 | open | | `TestAnUntrueSettingGivesNoWrongRead` |
 | K23 | open | | `TestAStatementWithAChangedMemoIsNotReconciled` |
-| K24 | open | [a-skipped-receipt-seemed-to-stay-pending](../bugs/history/a-skipped-receipt-seemed-to-stay-pending.md) | none; it did not show when it was staged |
+| K24 | did not show | [a-skipped-receipt-seemed-to-stay-pending](../bugs/history/a-skipped-receipt-seemed-to-stay-pending.md) | |
 | K25 | open | | none |
 | K26 | limit | | none |
 | K27 | limit | | none |
@@ -233,7 +233,7 @@ Of 260 IDs, 95 are mended, 19 partly mended, 123 open, and 20 are limits. Some b
 | K115 | open | | none |
 | K116 | open | | none; `workloads/rush.json` |
 | K117 | open | | none |
-| K118 | open | | none |
+| K118 | open | | `TestABystanderWithAReferenceIsCopiedOutOfAFloodedLane` |
 | K119 | open | | `TestABurstOfCostlyBundlesFromFreshKeysMakesNoOtherExpire`, `TestAChainFromManyKeysHasNoLighterBundleRefused` |
 | K120 | open | | `TestCostlyReadsFromEverNewAddressesHaveNoHonestReadRefused` |
 | K121 | open | | none |
@@ -253,7 +253,7 @@ Of 260 IDs, 95 are mended, 19 partly mended, 123 open, and 20 are limits. Some b
 | K135 | open | | `TestAPayersWaitingBundlesKeepOutNoFileOfOneLeg` |
 | K136 | open | | `TestASlowBundleRunsOnAnIdleChain` |
 | K137 | open | | `TestAnUnusedReferenceOutlastsManyGaps` |
-| K138 | open | | none |
+| K138 | partly mended | | none |
 | K139 | open | | `TestANodeThatLacksRulesFromWaitsForPeersWhoseApplicationsStartLate`, `TestAValidatorThatIsNearTheTipAsksForRulesFromToo` |
 | K140 | open | | `TestAQuarantinedBundleCanBeReplayedAfterLaterSingles`, `TestAQuarantinedBundleLeavesEvidenceOnANodeThatHadNotFinishedIt` |
 | K141 | open | | `TestAChainThatAdvancesOverTheSlowestLinksIsNotCalledStalledBesideASilentValidator` |
