@@ -50,13 +50,19 @@ func usualPatience() time.Duration { return defaultAfter }
 // agree asks endpoints until those whose answers have one gist can be believed, and returns those.
 func agree[T any, G comparable](ctx context.Context, c *Client, o ReadOptions, do call[T], gistOf func(T) G) ([]T, basis, error) {
 	var (
-		gist  G
-		heard testimony
-		last  hearing
+		gist    G
+		heard   testimony
+		last    hearing
+		refused error
 	)
+	barred := objections{router: c.router}
 	sides, answers := map[G]*testimony{}, map[G][]T{}
 	err := consult(ctx, c, o, usualPatience, do, func(r reply[T]) persistence {
-		if r.err != nil {
+		if refusal, ok := errors.AsType[*Error](r.err); ok {
+			if IsOutOfScope(refusal) && barred.add(r.endpoint, refusal) {
+				refused = refusal
+				return askNoMore
+			}
 			return askOn
 		}
 		gist = gistOf(r.result)
@@ -68,6 +74,8 @@ func agree[T any, G comparable](ctx context.Context, c *Client, o ReadOptions, d
 		return last.persistence()
 	})
 	switch b := last.basis(); {
+	case refused != nil:
+		return nil, 0, refused
 	case b == overAThird, b != unconfirmed && ctx.Err() == nil:
 		return answers[gist], b, nil
 	case len(sides) > 1 && ctx.Err() == nil:

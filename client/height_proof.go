@@ -7,7 +7,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -114,7 +116,12 @@ func (c *Client) vouchForPast(certificate *Certificate) error {
 	if !v.demandsProofs() {
 		return c.checkUpheld(certificate)
 	}
+	var ahead sync.WaitGroup
+	for next := range c.likelyNext(height) {
+		ahead.Go(func() { _, _, _ = c.seekHeightProof(c.life, next) }) // The verifier keeps it. One that is missing is asked for in its turn.
+	}
 	_, leaf, err := c.seekHeightProof(c.life, height)
+	ahead.Wait()
 	switch {
 	case err == nil:
 		return certificate.match(leaf)
@@ -122,6 +129,23 @@ func (c *Client) vouchForPast(certificate *Certificate) error {
 		return nil
 	}
 	return err
+}
+
+// mostProofsAhead keeps a reader of consecutive heights within a node's calls on one connection.
+const mostProofsAhead = 64
+
+// likelyNext yields the heights of past validators that follow one: as many as the unbroken run of proven heights before it.
+// So a reader that takes them in order waits for one round trip in many heights, and any other fetches no proof in vain.
+func (c *Client) likelyNext(height format.Height) iter.Seq[format.Height] {
+	return func(yield func(format.Height) bool) {
+		v := c.verifier
+		today := v.book.Era(v.today()).Start
+		for n := format.Height(1); n <= mostProofsAhead && n < height && height+n < today && v.provenLeaf(height-n) != nil; n++ {
+			if v.provenLeaf(height+n) == nil && !yield(height+n) {
+				return
+			}
+		}
+	}
 }
 
 // HeightProof returns an encoded proof of a height, for a [Verifier] that has no network. A client fetches those that it needs by itself.

@@ -254,3 +254,27 @@ func TestLinksThatDisplaceAForksRetireItsKeys(t *testing.T) {
 		t.Errorf("got %+v, %v, with %d charters", got, err, len(c.Charters()))
 	}
 }
+
+func TestAReaderOfConsecutiveHeightsFetchesProofsAhead(t *testing.T) {
+	d := newDynastyOf4()
+	c := must.Get(New(Config{Genesis: d.Genesis(), Dir: t.TempDir(), Endpoints: []Endpoint{{URL: "http://node.invalid"}}}))
+	c.Close() // It needs no node.
+	c.verifier.book = d.Book
+	c.verifier.highest.Store(anchorHeight)
+	if ahead := slices.Collect(c.likelyNext(50)); len(ahead) > 0 {
+		t.Errorf("a single read also fetches %v", ahead)
+	}
+	trips, fetched := 0, 0
+	for height := format.Height(1); height < 100; height++ {
+		if c.verifier.provenLeaf(height) == nil {
+			trips++
+			for _, next := range append(slices.Collect(c.likelyNext(height)), height) {
+				fetched++
+				c.verifier.proven[next].Store(&format.HeightLeaf{Height: next})
+			}
+		}
+	}
+	if trips > 7 || fetched != 99 {
+		t.Errorf("99 heights take %d proofs in %d round trips", fetched, trips)
+	}
+}

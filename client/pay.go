@@ -200,7 +200,9 @@ func (c *Client) payment(ctx context.Context, use sought, deadline time.Time, o 
 		return keyStanding{a.keyUsed, a.settled, closed, closed && a.time <= end+leastKeep.Milliseconds()}
 	}
 	answer, ground, err := agreeOnAccount(ctx, c, use.Subject, o, standingOf)
-	if err != nil {
+	if IsOutOfScope(err) {
+		return c.othersPayment(ctx, use, deadline, o)
+	} else if err != nil {
 		return nil, err
 	}
 	o.MinHeight = max(o.MinHeight, answer.height)
@@ -235,6 +237,24 @@ func (c *Client) payment(ctx context.Context, use sought, deadline time.Time, o 
 	case ground == overAThird && standing.recent && !standing.used, c.isBeforeAnyCopy(ctx, fate.UnpaidSince, deadline, o):
 		fate.State = NotPaid
 	default:
+		fate.State = PaymentUnknown
+	}
+	return fate, nil
+}
+
+// othersPayment is [Client.payment] for a member that may not read the payer's row. Of the key's history it is shown only its own trades.
+func (c *Client) othersPayment(ctx context.Context, use sought, deadline time.Time, o ReadOptions) (*PaymentFate, error) {
+	use.hurried = false
+	fate := &PaymentFate{Height: c.Height()}
+	found, err := c.findUse(ctx, use, o)
+	switch {
+	case err != nil:
+		return nil, err
+	case found.entry != nil:
+		fate.State, fate.Entry = Paid, found.entry
+	case found.other != nil && !deadline.IsZero() && excludes(found.other.Tx, deadline.UnixMilli()):
+		fate.State, fate.Entry = NotPaid, found.other
+	case !deadline.IsZero() && c.passedTime() > deadline.UnixMilli():
 		fate.State = PaymentUnknown
 	}
 	return fate, nil

@@ -1,11 +1,13 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/megablock/client"
@@ -15,6 +17,7 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 	ts "tidewater.example/megablock/internal/base/typescripttest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
 // withKeys returns a network of the newest format, with histories. Each of its heights takes a second.
@@ -172,5 +175,34 @@ func TestAForgottenKeyDoesNotPayAgain(t *testing.T) {
 	retry.Legs = []format.Leg{{App: apitest.Notes}}
 	if fate, err := c.Pay(t.Context(), retry); !errors.Is(err, client.ErrOtherPayment) {
 		t.Errorf("a key that has paid gives %+v, %v", fate, err)
+	}
+}
+
+// A rowKeeper tells a member that the payer's row is out of its scope.
+type rowKeeper struct{ apiv1connect.NodeServiceClient }
+
+func (rowKeeper) GetAccount(context.Context, *connect.Request[apiv1.GetAccountRequest]) (*connect.Response[apiv1.GetAccountResponse], error) {
+	return nil, refusal(&apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_OUT_OF_SCOPE})
+}
+
+func TestTheSecondPartyOfATradeLearnsItsFateWithoutThePayersRow(t *testing.T) {
+	t.Parallel()
+	n := withKeys(t)
+	deadline := n.in(5 * time.Second)
+	n.order(apitest.Plan{}, "paid", deadline, sink)
+	n.Offer(must.Get(format.Draft{Genesis: n.Genesis.Hash(), Expiry: n.Height() + 1, Legs: single.Legs, Sections: format.Sections{Reference: 1}}.Sign(apitest.Key)))
+	n.pass(1)
+	for i, node := range n.nodes {
+		_, n.Genesis.Validators[i].API = serveLiar(t, rowKeeper{node.Service}, func(proto.Message) {})
+	}
+	n.wantPayment(t, "paid", deadline, client.Paid)
+	n.wantPayment(t, "unsent", deadline, client.PaymentOpen)
+	n.pass(10)
+	n.wantPayment(t, "unsent", deadline, client.PaymentUnknown)
+	if fate, err := n.client().Reference(t.Context(), payer, 1, client.ReadOptions{}); err != nil || fate.Entry == nil {
+		t.Errorf("its own trade: %+v, %v", fate, err)
+	}
+	if fate, err := n.client().Reference(t.Context(), payer, 2, client.ReadOptions{}); !client.IsOutOfScope(err) {
+		t.Errorf("another number: %+v, %v", fate, err)
 	}
 }

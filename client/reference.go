@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"tidewater.example/megablock/format"
@@ -46,10 +47,17 @@ func (c *Client) Reference(ctx context.Context, account format.Address, referenc
 	}
 	subject := format.Subject{Account: account, Reference: reference}
 	answer, ground, err := agreeOnAccount(ctx, c, subject, o, gistOf)
+	if IsOutOfScope(err) { // A member is shown its own trades under another's reference, and nothing more.
+		found, searchErr := c.findUse(ctx, sought{Subject: subject, wanted: anyEntry}, o)
+		if fate.Entry, fate.Use = found.entry, format.Used; fate.Entry == nil {
+			return nil, cmp.Or(searchErr, err)
+		}
+		return fate, nil
+	}
 	fate.Use, fate.Agreement = gistOf(answer).use, ground.agreement()
 	var found search
 	if o.MinHeight = max(o.MinHeight, answer.height); err == nil && fate.Use != format.Unused {
-		found, err = c.findUse(ctx, sought{Subject: subject, wanted: func(Entry) bool { return true }}, o)
+		found, err = c.findUse(ctx, sought{Subject: subject, wanted: anyEntry}, o)
 		fate.Entry, fate.Oldest = found.entry, c.confirmedSince(found.depths, allEndpoints)
 	}
 	if err == nil && fate.Use != format.Unused && fate.Entry == nil {
@@ -65,6 +73,8 @@ func (c *Client) Reference(ctx context.Context, account format.Address, referenc
 	}
 	return fate, nil
 }
+
+func anyEntry(Entry) bool { return true }
 
 // findRejection looks for a transaction that used a reference, and was then rejected with a code that ordering gives too.
 // The reference's own history leaves those out.

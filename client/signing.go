@@ -34,6 +34,7 @@ type Transaction struct {
 	Sending func(format.ID)
 
 	signed func(*format.Tx) // like Sending
+	lead   format.Height    // how many heights its signers are expected to take
 }
 
 // Leg returns a call to an application written on appkit.
@@ -88,18 +89,38 @@ func (c *Client) Sign(t Transaction) (*format.Tx, error) {
 	if t.Signer == nil {
 		return draft.Sign(t.Key)
 	}
-	signature, err := t.sign(draft.Unsigned(sender))
+	messages := [][]byte{draft.Unsigned(sender)}
+	if len(messages[0]) > maxModuleMessage && t.mayUseModule() && c.verifier.book.At(c.Height()+1).Adopted() {
+		messages = append(messages, nil) // It then signs only the short root of the two, of which the second is no transaction.
+	}
+	message, paths, err := format.Gather(messages)
 	if err != nil {
 		return nil, err
 	}
-	return draft.Assemble(sender, nil, signature)
+	signature, err := t.sign(message)
+	if err != nil {
+		return nil, err
+	}
+	return draft.Assemble(sender, paths[0], signature)
+}
+
+// maxModuleMessage is the longest message that some hardware modules' tools can sign with Ed25519.
+const maxModuleMessage = 1024
+
+// mayUseModule reports whether the sender's key is of Ed25519, and kept elsewhere.
+func (t Transaction) mayUseModule() bool {
+	if _, isPlain := t.Signer.(ed25519.PrivateKey); isPlain || t.Signer == nil {
+		return false
+	}
+	_, isEd25519 := t.Signer.Public().(ed25519.PublicKey)
+	return isEd25519
 }
 
 func (c *Client) draft(t Transaction) format.Draft {
 	return format.Draft{
 		Genesis:  c.genesisHash,
 		Salt:     rand.Uint64(),
-		Expiry:   c.Height() + (c.genesis.Window+1)/2,
+		Expiry:   c.Height() + t.lead + (c.genesis.Window+1)/2,
 		Legs:     t.Legs,
 		Memo:     t.Memo,
 		Sections: withStart(t.Sections, c.passedTime()),

@@ -37,12 +37,16 @@ func (c *cli) followHistory(s *session, q client.HistoryQuery, accounts []format
 // watchFrom yields what touches some accounts from a cursor on. One account's past comes in pages, since a watch reads every height.
 func (s *session) watchFrom(cursor format.Cursor, accounts []format.Address) iter.Seq2[client.Entry, error] {
 	return func(yield func(client.Entry, error) bool) {
-		for done := len(accounts) > 1; !done && cursor.Height <= s.Height(); {
+		for done := len(accounts) > 1 && cursor.Height > 0; !done && cursor.Height <= s.Height(); {
 			q := client.HistoryQuery{Subject: format.Subject{Account: accounts[0]}, Cursor: cursor, Limit: client.MaxHistoryEntries}
 			page, err := s.History(s.lasting, q, client.ReadOptions{})
 			if err != nil {
 				yield(client.Entry{}, err)
 				return
+			}
+			if len(accounts) > 1 { // The page only tells where the oldest height is.
+				cursor.Height = page.Oldest
+				break
 			}
 			for _, e := range page.Entries {
 				if !yield(e, nil) {

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -18,6 +20,7 @@ import (
 	"tidewater.example/megablock/internal/api/apicodec"
 	"tidewater.example/megablock/internal/api/credential"
 	"tidewater.example/megablock/internal/base/printable"
+	"tidewater.example/megablock/internal/base/wait"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -67,9 +70,16 @@ func (p *prober) connect(protocols *http.Protocols) error {
 	return nil
 }
 
+// afterLookup gives a request a timeout that does not count the lookup of its host's name, which the resolver bounds by itself.
+func afterLookup(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	countdown, cancel := wait.WithCountdown(ctx, timeout)
+	return httptrace.WithClientTrace(countdown, &httptrace.ClientTrace{
+		DNSStart: func(httptrace.DNSStartInfo) { countdown.Pause() },
+		DNSDone:  func(httptrace.DNSDoneInfo) { countdown.Resume() },
+	}), cancel
+}
+
 func (p prober) probe(ctx context.Context) networkStatus {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
 	all := make(networkStatus, len(p.urls))
 	var ours string
 	if p.genesis != nil {
@@ -78,6 +88,8 @@ func (p prober) probe(ctx context.Context) networkStatus {
 	var asking sync.WaitGroup
 	for i, url := range p.urls {
 		asking.Go(func() {
+			ctx, cancel := afterLookup(ctx, statusTimeout)
+			defer cancel()
 			reply, err := apicodec.NewClient(p.callers[i], url, maxStatusBytes).GetStatus(ctx, connect.NewRequest(&apiv1.GetStatusRequest{}))
 			if err == nil && ours != "" && reply.Msg.GetGenesisHash() != ours {
 				err = fmt.Errorf("%w: %.12s, and not %.12s", errOtherGenesis, reply.Msg.GetGenesisHash(), ours)

@@ -161,7 +161,13 @@ func (c *cli) sendCommand() *cobra.Command {
 		if t.Signer, err = s.sponsorKey(f.sponsor); err != nil {
 			return nil, err
 		}
-		return c.dispatch(ctx, s, f, t)
+		result, err := c.dispatch(ctx, s, f, t)
+		if own := s.accounts.holder(t.Parties[0].Account); f.dryRun && f.sponsor == "" && own != "" && client.IsOutOfScope(err) {
+			if t.Signer, err = s.signer(own); err == nil { // A member's dry run needs a sender in its scope. Nothing is signed.
+				return c.dispatch(ctx, s, f, t)
+			}
+		}
+		return result, err
 	})
 	cmd.Flags().StringVar(&f.sponsor, "sponsor", "", "the `name` of the key that pays the network (default a new one, without credit)")
 	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "show what each leg would do, and send nothing")

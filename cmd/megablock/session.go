@@ -20,6 +20,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/api/credential"
+	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/node/config"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
@@ -39,6 +40,7 @@ type session struct {
 	seen      seenDir
 	schemas   sync.Map        // by application: a function that fetches its schema once
 	lasting   context.Context // ends with the command, and not with its --timeout
+	countdown *wait.Countdown // of that --timeout
 	floor     format.Height   // what was seen when the session began
 	searching rate.Sometimes  // for an application that a leg names, and no known charter
 	noting    sync.Mutex
@@ -137,9 +139,10 @@ func (c *cli) asks(cmd *cobra.Command, ask func(ctx context.Context, s *session,
 		}
 		defer func() { go s.Close() }() // nothing may hold up the report
 		s.lasting = cmd.Context()
-		ctx, cancel := context.WithTimeout(cmd.Context(), flags.timeout)
+		countdown, cancel := wait.WithCountdown(cmd.Context(), flags.timeout)
 		defer cancel()
-		ctx, giveUp := context.WithCancelCause(ctx)
+		s.countdown = countdown
+		ctx, giveUp := context.WithCancelCause(countdown)
 		defer giveUp(nil)
 		// The client would keep trying until the timeout, where a person wants to know.
 		diagnosis := time.AfterFunc(diagnoseAfter, func() {

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/node/testnet"
 )
 
@@ -116,7 +119,7 @@ func (c *cli) deliver(ctx context.Context, s *session, f signingFlags, legs []fo
 		// Few accounts have replaced their keys, so the others are spared the question.
 		plain := t
 		plain.Legs = legs
-		if plain.Signer, err = loadSigner(s.home, name); err != nil {
+		if plain.Signer, err = s.signer(name); err != nil {
 			return nil, err
 		}
 		result, err := c.dispatch(ctx, s, f, plain)
@@ -163,10 +166,12 @@ func isUnauthorized(v view) bool {
 
 func (v outcomeView) code() string { return v.Code }
 
-// party returns an account with the keys that it has now.
+// party returns an account with the keys that it has now. A member that may not read those takes the ones that the account is named after.
 func (s *session) party(ctx context.Context, account format.Address) (format.Party, error) {
 	lock, _, err := s.Lock(ctx, account, client.ReadOptions{})
-	if err != nil {
+	if client.IsOutOfScope(err) {
+		lock = account
+	} else if err != nil {
 		return format.Party{}, fmt.Errorf("look up the keys of %s: %w", s.accounts.name(account), err)
 	}
 	return format.Party{Account: account, Policy: s.accounts.policy(lock)}, nil
@@ -204,7 +209,7 @@ func (s *session) addSigners(ctx context.Context, t *client.Transaction, f signi
 		held := 0
 		for _, key := range party.Policy.Keys {
 			if name := s.accounts.holder(key); name != "" {
-				private, err := loadSigner(s.home, name)
+				private, err := s.signer(name)
 				if err != nil {
 					return err
 				}
@@ -238,5 +243,25 @@ func (s *session) sponsorKey(name string) (crypto.Signer, error) {
 	if name == "" {
 		return testnet.Key("", ""), nil
 	}
-	return loadSigner(s.home, name)
+	return s.signer(name)
+}
+
+// signer returns a named key. The time that it takes to sign, or that a person takes for its passphrase, does not count against --timeout.
+func (s *session) signer(name string) (crypto.Signer, error) {
+	key, err := loadSigner(s.home, name)
+	if _, isPlain := key.(ed25519.PrivateKey); err != nil || isPlain || s.countdown == nil {
+		return key, err
+	}
+	return unhurriedSigner{key, s.countdown}, nil
+}
+
+type unhurriedSigner struct {
+	crypto.Signer
+	countdown *wait.Countdown
+}
+
+func (u unhurriedSigner) Sign(random io.Reader, message []byte, o crypto.SignerOpts) ([]byte, error) {
+	u.countdown.Pause()
+	defer u.countdown.Resume()
+	return u.Signer.Sign(random, message, o)
 }

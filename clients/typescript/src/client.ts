@@ -1,5 +1,5 @@
 import { shelf } from "#platform";
-import { AlreadyPaid, Lapsed, OtherPayment, proven, reasonOf, Refused, Unanswered, Unpaid, Unsettled, wellFormed } from "./errors.js";
+import { AlreadyPaid, Lapsed, OtherPayment, proven, reasonOf, Refused, Unanswered, unlessOutOfScope, Unpaid, Unsettled, wellFormed } from "./errors.js";
 import { concat, empty, equal, hash, hex, unhex, utf8 } from "./format/bytes.js";
 import type { Charter, Genesis } from "./format/genesis.js";
 import { chargeOf, openingsOf, priceOf, rowsNeeded } from "./format/price.js";
@@ -77,6 +77,11 @@ export interface Revoking {
   revocation?: Proposal;
 }
 
+interface SignOptions extends Limits {
+  /** How many heights its signers are expected to take, by which its expiry is put off. */
+  lead?: number;
+}
+
 export interface SubmitOptions extends Limits {
   /** Is awaited before each signed transaction is sent. Store its bytes, and after a crash `send` them again. */
   onSigned?: (transaction: SignedTransaction) => unknown;
@@ -130,10 +135,10 @@ export class Client {
   }
 
   /** Signs a transaction that expires in half a window, and sends nothing. */
-  async sign(transaction: Transaction, limits: Limits = {}): Promise<SignedTransaction> {
+  async sign(transaction: Transaction, { lead = 0, ...limits }: SignOptions = {}): Promise<SignedTransaction> {
     await this.#refresh(limits);
     for (const { application } of ("proposal" in transaction ? transaction.proposal.body : transaction).legs) if (application) await this.#part(application, limits);
-    const unsigned = await draft(transaction, this.genesis.hash, BigInt(this.height + Math.ceil(this.genesis.window / 2)), undefined, this.#verifier.time);
+    const unsigned = await draft(transaction, this.genesis.hash, BigInt(this.height + lead + Math.ceil(this.genesis.window / 2)), undefined, this.#verifier.time);
     await this.#checkTimes(unsigned.body, limits);
     const adopted = this.charter !== this.genesis; // a shared signature needs a charter
     return adopted ? this.#signing.sign(transaction.key, unsigned) : (await signTogether(transaction.key, [unsigned]))[0];
@@ -262,11 +267,14 @@ export class Client {
     const deadline = performance.now() + timeoutMs;
     const left = () => Math.max(0, Math.ceil(deadline - performance.now()));
     const settle = async () => {
-      for (let signings = 1; ; signings++) {
-        const signed = await this.sign(transaction, { timeoutMs: left(), signal });
+      for (let [signings, lead] = [1, 0]; ; signings++) {
+        const began = performance.now();
+        const signed = await this.sign(transaction, { timeoutMs: left(), signal, lead });
+        const signedAt = expiryOf(signed.id) - lead - Math.ceil(this.genesis.window / 2);
         await this.#checkUnpaid(signed.body, { timeoutMs: left(), signal });
         if (left() === 0) throw notSentWithin(timeoutMs);
         await onSigned?.(signed);
+        const signingMs = performance.now() - began;
         try {
           const receipt = await this.#sender.send(signed, left(), signal);
           const pauseMs = signings * this.#chain.intervalMs;
@@ -275,6 +283,7 @@ export class Client {
         } catch (error) {
           if (!(error instanceof Lapsed)) throw error;
           await this.sync({ timeoutMs: left(), signal });
+          lead = Math.min(Math.floor(signingMs / this.#chain.intervalMs), this.height - signedAt); // It may have lapsed while it was being signed.
         }
       }
     };
@@ -314,8 +323,7 @@ export class Client {
 
   /** The transaction that has applied with a key. A sponsor that may not read the payer's history finds none. */
   async #findApplied(subject: Subject, limits: Limits): Promise<Entry | undefined> {
-    const unlessBarred = (error: unknown) => (error instanceof Refused && error.code === "OUT_OF_SCOPE" ? undefined : Promise.reject(error));
-    return this.#persist((signal) => findUse(this.#chain, subject, { wanted: hasApplied }, signal).then(({ entry }) => entry, unlessBarred), limits);
+    return this.#persist((signal) => findUse(this.#chain, subject, { wanted: hasApplied }, signal).then(({ entry }) => entry, unlessOutOfScope), limits);
   }
 
   /**

@@ -32,6 +32,12 @@ export class Refused extends Error {
   }
 }
 
+/** Whether a request failed because the client's credential may not read that. */
+export const isOutOfScope = (error: unknown): error is Refused => error instanceof Refused && error.detail.code === ErrorCode.OUT_OF_SCOPE;
+
+/** For a `catch` that does without what is out of scope. */
+export const unlessOutOfScope = (error: unknown): Promise<undefined> => (isOutOfScope(error) ? Promise.resolve(undefined) : Promise.reject(error));
+
 /** No node gave an answer that verifies in time. The cause is the last failure. */
 export class Unanswered extends Error {
   override name = "Unanswered";

@@ -5,13 +5,17 @@ import { readFileSync } from "node:fs";
 import { createServer, type ServerResponse } from "node:http";
 import * as http2 from "node:http2";
 import type { AddressInfo } from "node:net";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { setImmediate as idle } from "node:timers/promises";
 import { actingFor, Address, Client, Key, Lapsed, leg, Malformed, parseGenesis, Policy, Proposal, Unanswered, Unsettled } from "../src/index.js";
 import { Chain } from "../src/net/chain.js";
 import { readPage } from "../src/net/histories.js";
 import { Node } from "../src/net/node.js";
 import { Router } from "../src/net/router.js";
+import { sleep } from "../src/net/timers.js";
+import type { Turns } from "../src/net/turns.js";
+import { Watch } from "../src/net/watch.js";
+import * as web from "../src/platform/web.js";
 import { type Holding, ReferenceTurns } from "../src/queues.js";
 import { draft, signTogether } from "../src/signing.js";
 import { Verifier } from "../src/verify/verifier.js";
@@ -154,4 +158,56 @@ test("pages that name one height have it proven once", async () => {
   await Promise.all([1, 2, 3].map(() => assert.rejects(chain.confirm(node, 9), Unanswered)));
   await assert.rejects(chain.confirm(node, 9), Unanswered);
   assert.equal(calls, 2);
+});
+
+/** Watches of one node in fake time. Its streams say a height every 50 ms, unless they are silent. */
+function watching(t: TestContext, turns?: Turns) {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const verifier = new Verifier(genesis);
+  const router = new Router(verifier, [{ url: "http://node.invalid", http1: true }], {});
+  const streams = { opened: 0, open: 0, most: 0, silentUpTo: 0 };
+  async function* watch({ fromHeight }: { fromHeight: bigint }, { signal }: { signal: AbortSignal }) {
+    const number = ++streams.opened;
+    streams.most = Math.max(streams.most, ++streams.open);
+    signal.addEventListener("abort", () => streams.open--);
+    for (let height = fromHeight; await sleep(50, signal); ) if (number > streams.silentUpTo) yield { height: height++, entries: [], digest: new Uint8Array() };
+    throw signal.reason;
+  }
+  Object.assign(router.nodes[0], { waiting: { watch }, connection: { turns } });
+  const chain = { router, intervalMs: 50, certificate: async () => ({}) } as unknown as Chain;
+  return {
+    streams,
+    follow(heights: number[] = []) {
+      const own = new Watch(chain, [customer.address], 1);
+      t.after(() => own.close());
+      void (async () => {
+        for (;;) heights.push((await own.next({})).height);
+      })();
+      return heights;
+    },
+    async pass(ms: number) {
+      for (let passed = 0; passed < ms; passed += 50) {
+        t.mock.timers.tick(50);
+        await idle();
+      }
+    },
+  };
+}
+
+test("a page's watches take turns on two connections, and miss no height", async (t) => {
+  const { streams, follow, pass } = watching(t, web.dial({ url: "http://node.invalid" }).turns);
+  const watches = Array.from({ length: 12 }, () => follow());
+  await pass(5000);
+  assert.equal(streams.most, 2);
+  for (const heights of watches) assert.ok(heights.length > 5 && heights.every((height, i) => height === i + 1), String(heights));
+});
+
+test("a watch goes on when its connection has fallen silent", async (t) => {
+  const { streams, follow, pass } = watching(t);
+  const heights = follow();
+  await pass(500);
+  const before = heights.length;
+  streams.silentUpTo = 1;
+  await pass(26_000);
+  assert.ok(before > 0 && heights.length > before + 1 && heights.every((height, i) => height === i + 1), String(heights));
 });

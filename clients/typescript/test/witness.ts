@@ -78,6 +78,14 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
   send: (transaction: string, timeoutMs?: number) => client().send(bytes(transaction), { timeoutMs }),
   submitBundle: async (application: string) =>
     (await client().submit({ key: new Key(new Uint8Array(32)), legs: [leg(application, "a"), leg(application, "b")] })).outcome.status,
+  submitSlowly: async (application: string) => {
+    const [key, watcher] = [new Key(new Uint8Array(32)), client()];
+    const sign = async (message: Uint8Array) => {
+      for (const end = (await watcher.sync(patient)) + genesis.window; (await watcher.sync(patient)) < end; ) await new Promise((wake) => setTimeout(wake, 10));
+      return key.sign(message);
+    };
+    return (await client().submit({ key: { address: key.address, sign }, legs: [leg(application, "any")] })).outcome.status;
+  },
   sendByHTTP1: async (transactions: string[]) => {
     let [waiting, mostWaiting] = [0, 0];
     const c = new Client({ genesis, endpoints: [{ url: genesis.validators[0].api, http1: true }], interceptors: [(next) => (request) => {

@@ -1,11 +1,12 @@
 // What has become of a keyed payment: docs/reference/signers.md.
+import { unlessOutOfScope } from "../errors.js";
 import { type Body, doTheSame, isRevocation, keyEndOf, leastKeepMinutes, maxKeyLifeMinutes, minuteMs } from "../format/transaction.js";
 import type { Address } from "../format/values.js";
 import type { Entry } from "../verify/history.js";
 import type { Receipt } from "../verify/verifier.js";
 import { isAtLeast } from "./belief.js";
 import type { Chain } from "./chain.js";
-import { findUse } from "./search.js";
+import { findUse, type Search } from "./search.js";
 import { agreeOnAccount } from "./witnesses.js";
 
 export interface Payment {
@@ -52,16 +53,27 @@ export async function findForgotten(chain: Chain, body: Body, signal: AbortSigna
   return entry && !outlasts(entry.transaction, times.notAfter) && !outlasts(entry.transaction, BigInt(chain.verifier.time) + orderingMarginMs) ? entry : undefined;
 }
 
+/** A payment as it is known to a member that may not read the payer's row. Of the key's history it is shown only its own trades. */
+function othersPayment({ entry, other }: Search, deadline: bigint, chainTime: number): Payment {
+  const known = { used: false, waits: false };
+  if (entry) return { state: "paid", entry, ...known };
+  if (other && excludes(other.transaction, deadline)) return { state: "not paid", entry: other, ...known };
+  return { state: chainTime > deadline ? "unknown" : "open", ...known };
+}
+
 /** Given a file, it takes no other payment with the key for that one. */
 export async function findPayment(
   chain: Chain, subject: { account: Address; key: Uint8Array }, deadline: bigint, timeAt: (height: number) => Promise<number>, signal: AbortSignal,
   file?: Body,
 ): Promise<Payment> {
   // No height orders a copy once it is closed, and while it is recent no key with that deadline has been forgotten.
-  const { gist: { used, settled, closed, recent }, basis } = await agreeOnAccount(chain, subject, ({ keyUsed, settled, timeUnixMs: time }) =>
-    ({ used: keyUsed, settled, closed: time > deadline, recent: time > deadline && time <= deadline + leastKeepMs }), signal);
+  const agreed = await agreeOnAccount(chain, subject, ({ keyUsed, settled, timeUnixMs: time }) =>
+    ({ used: keyUsed, settled, closed: time > deadline, recent: time > deadline && time <= deadline + leastKeepMs }), signal).catch(unlessOutOfScope);
+  const wanted = file ? paymentOf(file) : hasApplied;
+  if (!agreed) return othersPayment(await findUse(chain, subject, { wanted }, signal), deadline, chain.verifier.time);
+  const { gist: { used, settled, closed, recent }, basis } = agreed;
   // A key that is free before its deadline has not paid with that deadline, so the state is known without any history.
-  const { entry, other, since } = await findUse(chain, subject, file ? { wanted: paymentOf(file) } : { wanted: hasApplied, hurried: !used && settled && !closed }, signal);
+  const { entry, other, since } = await findUse(chain, subject, { wanted, hurried: !file && !used && settled && !closed }, signal);
   if (entry) return { state: "paid", entry, used, waits: !settled };
   if (other && excludes(other.transaction, deadline)) return { state: "not paid", entry: other, used, waits: false };
   if (!settled) return { state: "open", entry: other, used, waits: true };

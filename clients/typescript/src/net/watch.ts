@@ -15,6 +15,7 @@ import type { Chain } from "./chain.js";
 import { explain, type Node } from "./node.js";
 import type { Limits } from "./router.js";
 import { after } from "./timers.js";
+import { type Turn, Turns } from "./turns.js";
 
 const maxAccounts = 10_000;
 /** By so much may a stream fall behind another before the watch opens more. */
@@ -174,9 +175,24 @@ export class Watch {
   }
 
   async *#listen(node: Node, full: boolean, least: number, signal: AbortSignal): AsyncGenerator<Word, never> {
+    for (const turns = node.connection.turns ?? new Turns(); ; ) {
+      const turn = await turns.take(signal);
+      try {
+        for await (const word of this.#listenOnce(node, full, least, turn)) yield ((least = word.height + 1), word);
+      } catch (error) {
+        if (!turn.signal.aborted) throw error;
+      } finally {
+        turn.end();
+      }
+    }
+  }
+
+  async *#listenOnce(node: Node, full: boolean, least: number, turn: Turn): AsyncGenerator<Word, never> {
+    const { signal } = turn;
     let begun: (Word & { certificate: Certificate }) | undefined; // the height whose entries are coming
     const responses: AsyncIterable<WatchResponse> = node.waiting.watch({ accounts: this.#encoded, fromHeight: BigInt(least), digests: !full }, { signal });
     for await (const { entries, more, certificate, digest, ...response } of responses) {
+      turn.hear(false);
       const height = begun?.height ?? Number(response.height);
       proven(Number.isSafeInteger(height) && height >= least, "a watch goes back");
       if (full) {
@@ -184,6 +200,7 @@ export class Watch {
         for (const sent of entries) begun.entries.push(await this.#entry(sent, begun.certificate, begun.entries.at(-1), signal));
         if (more) continue;
       }
+      turn.hear(true);
       yield begun ?? { height, entries: [], digest };
       [begun, least] = [undefined, height + 1];
     }

@@ -1,5 +1,5 @@
 // Has further nodes confirm what has no proof.
-import { Refused, Unanswered } from "../errors.js";
+import { isOutOfScope, Refused, Unanswered } from "../errors.js";
 import type { Address } from "../format/values.js";
 import type { GetAccountResponse } from "../gen/megablock/api/v1/charter_pb.js";
 import { type Basis, basisOf, type Hearing, isAtLeast, mayDoWithFewer, persistenceOf } from "./belief.js";
@@ -80,9 +80,15 @@ export function agreeOnAccount<G>(
   chain: Chain, { account, reference, key }: { account: Address; reference?: bigint; key?: Uint8Array }, gistOf: (reply: GetAccountResponse) => G, signal: AbortSignal,
 ): Promise<{ gist: G; basis: Basis }> {
   const { router, verifier } = chain;
-  const sides = new Map<string, { gist: G; nodes: Node[] }>();
+  const [sides, refusals] = [new Map<string, { gist: G; nodes: Node[] }>(), new Map<Node, unknown>()];
   return new Promise((resolve, reject) => void Promise.allSettled(router.nodes.map(async (node) => {
-    const reply = await node.api.getAccount({ account: account.hex, reference, idempotencyKey: key, minHeight: BigInt(verifier.height) }, { signal, timeoutMs: callMs });
+    const reply = await node.api.getAccount({ account: account.hex, reference, idempotencyKey: key, minHeight: BigInt(verifier.height) }, { signal, timeoutMs: callMs })
+      .catch((error: unknown) => {
+        const failure = explain(error);
+        const barred = isOutOfScope(failure) && router.confirmed(failure, refusals.set(node, failure));
+        if (barred) reject(barred);
+        throw failure;
+      });
     if (reference || key) await chain.confirm(node, Number(reply.height));
     const gist = gistOf(reply);
     const side = sides.get(JSON.stringify(gist)) ?? { gist, nodes: [] };

@@ -2,6 +2,7 @@
 import { readAllBytes, type UniversalClientFn, universalClientResponseFromFetch } from "@connectrpc/connect/protocol";
 import { ed25519 } from "@noble/curves/ed25519";
 import { base64 } from "@scure/base";
+import { Turns } from "../net/turns.js";
 
 /** A member's certificate and key, and the authorities to trust, in PEM. A browser has its own. */
 export interface TLS {
@@ -20,6 +21,8 @@ export interface Connection {
   http: UniversalClientFn;
   /** Whether it can carry a stream both ways. */
   duplex: boolean;
+  /** If calls to this origin share a few connections, the turns that its streams must take. */
+  turns?: Turns;
   close(): void;
 }
 
@@ -34,7 +37,15 @@ const http: UniversalClientFn = async ({ url, method, header: headers, signal, b
   return { ...response, header };
 };
 
-export const dial: (to: Dial) => Connection = () => ({ http, duplex: false, close() {} });
+/** Without TLS a browser speaks HTTP/1.1, and has six connections to an origin. Three may wait for receipts, and one is left for all else. */
+const mostStreams = 2;
+const turnsByOrigin = new Map<string, Turns>();
+
+export function dial({ url }: Dial): Connection {
+  const { origin, protocol } = new URL(url, globalThis.location?.href);
+  if (protocol === "http:" && !turnsByOrigin.has(origin)) turnsByOrigin.set(origin, new Turns(mostStreams));
+  return { http, duplex: false, turns: turnsByOrigin.get(origin), close() {} };
+}
 
 export function signingKey(seed: Uint8Array): { publicKey: Uint8Array; sign(message: Uint8Array): Uint8Array } {
   return { publicKey: ed25519.getPublicKey(seed), sign: (message) => ed25519.sign(message, seed) };
