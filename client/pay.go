@@ -96,7 +96,7 @@ func (c *Client) Pay(ctx context.Context, t Transaction) (*PaymentFate, error) {
 		var found search
 		if found, err = c.findUse(ctx, sought{Subject: payment, wanted: hasApplied}, ReadOptions{}); found.entry != nil {
 			fate.Entry = found.entry
-		} else if fate.State = NotPaid; found.refusals.convincing(c.router) || found.refusals.unanimous(c.router) {
+		} else if fate.State = NotPaid; IsOutOfScope(err) {
 			err = nil // A sponsor may not read the payer's history.
 		}
 	default:
@@ -248,7 +248,7 @@ func (c *Client) othersPayment(ctx context.Context, use sought, deadline time.Ti
 	fate := &PaymentFate{Height: c.Height()}
 	found, err := c.findUse(ctx, use, o)
 	switch {
-	case err != nil:
+	case err != nil && !IsOutOfScope(err): // That is how nodes say that it has none of them.
 		return nil, err
 	case found.entry != nil:
 		fate.State, fate.Entry = Paid, found.entry

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	ts "tidewater.example/megablock/internal/base/typescripttest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
@@ -156,7 +157,7 @@ func TestAForgottenKeyDoesNotPayAgain(t *testing.T) {
 	paid := n.Height()
 	n.pass(12 * 60)
 	n.Produce(pace)
-	retry, c := single, n.client()
+	retry, c := single, n.defaultClient()
 	retry.PayOnce("k", n.in(100*time.Hour))
 	if fate := must.Get(c.Pay(t.Context(), retry)); fate.State != client.Paid || fate.Entry.Height != paid {
 		t.Errorf("a retry with a new deadline is %+v", fate)
@@ -178,12 +179,19 @@ func TestAForgottenKeyDoesNotPayAgain(t *testing.T) {
 	}
 }
 
-// A rowKeeper tells a member that the payer's row is out of its scope.
+// A rowKeeper tells a member that the payer's row is out of its scope, and so is a history that has none of its trades.
 type rowKeeper struct{ apiv1connect.NodeServiceClient }
 
 func (rowKeeper) GetAccount(context.Context, *connect.Request[apiv1.GetAccountRequest]) (*connect.Response[apiv1.GetAccountResponse], error) {
 	return nil, refusal(&apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_OUT_OF_SCOPE})
 }
+
+var ownTradesOnly = historian{serve: func(_ context.Context, _ *apiv1.GetHistoryRequest, honest func() (*apiv1.GetHistoryResponse, error)) (*apiv1.GetHistoryResponse, error) {
+	if page, err := honest(); err != nil || len(page.Entries) > 0 {
+		return page, err
+	}
+	return nil, refusal(&apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_OUT_OF_SCOPE})
+}}
 
 func TestTheSecondPartyOfATradeLearnsItsFateWithoutThePayersRow(t *testing.T) {
 	t.Parallel()
@@ -193,7 +201,7 @@ func TestTheSecondPartyOfATradeLearnsItsFateWithoutThePayersRow(t *testing.T) {
 	n.Offer(must.Get(format.Draft{Genesis: n.Genesis.Hash(), Expiry: n.Height() + 1, Legs: single.Legs, Sections: format.Sections{Reference: 1}}.Sign(apitest.Key)))
 	n.pass(1)
 	for i, node := range n.nodes {
-		_, n.Genesis.Validators[i].API = serveLiar(t, rowKeeper{node.Service}, func(proto.Message) {})
+		_, n.Genesis.Validators[i].API = serveLiar(t, historian{rowKeeper{node.Service}, ownTradesOnly.serve}, func(proto.Message) {})
 	}
 	n.wantPayment(t, "paid", deadline, client.Paid)
 	n.wantPayment(t, "unsent", deadline, client.PaymentOpen)
@@ -204,5 +212,21 @@ func TestTheSecondPartyOfATradeLearnsItsFateWithoutThePayersRow(t *testing.T) {
 	}
 	if fate, err := n.client().Reference(t.Context(), payer, 2, client.ReadOptions{}); !client.IsOutOfScope(err) {
 		t.Errorf("another number: %+v, %v", fate, err)
+	}
+}
+
+func TestAForgottenKeyDoesNotPayAgainOnceItsHeightIsPruned(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "a retry with a new deadline pays again once the key is forgotten and every endpoint has pruned its payment")
+	n := withKeys(t)
+	n.order(apitest.Plan{}, "k", n.in(time.Second), sink)
+	paid := n.Height()
+	n.pass(12 * 60)
+	n.Prune()
+	n.Produce(pace)
+	retry := single
+	retry.PayOnce("k", n.in(100*time.Hour))
+	if fate, err := n.defaultClient().Pay(t.Context(), retry); err == nil && fate.State == client.Paid && fate.Entry.Height != paid {
+		bug.Errorf("it has paid at heights %d and %d", paid, fate.Entry.Height)
 	}
 }

@@ -31,8 +31,6 @@ type search struct {
 	other *Entry // the newest that was not
 	// depths has the first height from which each endpoint has searched in vain, without a gap.
 	depths depths
-	// refusals is who says that the client's credential may not read that history.
-	refusals testimony
 }
 
 // A trail is what the calls of one search share.
@@ -48,7 +46,8 @@ type trail struct {
 // findUse looks for a wanted entry. Without one it fails unless enough have answered for their word to count.
 func (c *Client) findUse(ctx context.Context, s sought, o ReadOptions) (found search, _ error) {
 	began, t, gaveUp := time.Now(), &trail{progressed: func() {}}, ErrGaveUp
-	patience := searchPatience
+	var barred error
+	refusals, patience := objections{router: c.router}, searchPatience
 	if c.isOwedAThird() {
 		patience = defaultAfter
 	}
@@ -66,11 +65,10 @@ func (c *Client) findUse(ctx context.Context, s sought, o ReadOptions) (found se
 		switch {
 		case r.err != nil:
 			gaveUp = fmt.Errorf("%w: %s", ErrGaveUp, r.err.Error()) // One node's refusal is a hint, and no verdict.
-			if IsOutOfScope(r.err) {
-				found.refusals.add(c.router, r.endpoint)
-			}
-			if found.refusals.convincing(c.router) {
-				return askNoMore
+			if refusal, _ := errors.AsType[*Error](r.err); IsOutOfScope(r.err) && refusals.add(r.endpoint, refusal) {
+				if barred = refusal; s.hurried {
+					return askNoMore
+				}
 			}
 			return askOn
 		case len(r.result.Entries) > 0:
@@ -90,7 +88,7 @@ func (c *Client) findUse(ctx context.Context, s sought, o ReadOptions) (found se
 	case c.confirmedSince(found.depths, allEndpoints) != 0:
 		return found, nil
 	}
-	return found, cmp.Or(err, gaveUp)
+	return found, cmp.Or(barred, err, gaveUp)
 }
 
 // searchEndpoint returns the page that has a wanted entry, or else the last.

@@ -72,3 +72,14 @@ test("a lone transaction that is lost is sent again before a second has passed",
 test("an application that stalls is sent little again", async (t) => {
   assert.ok((await play(t, { seconds: 20, everyMs: 5, stallsUntil: 6000 })).attempts < 1.1);
 });
+
+test("a validator that is short of CPU is spared, unless too few are well", async (t) => {
+  t.mock.method(performance, "now", () => 0);
+  const validators = [0, 1, 2, 3].map((i) => ({ ...genesis.validators[0], name: String(i), api: `http://node${i}.invalid` }));
+  for (const [busy, want] of [[1, false], [3, true]] as const) {
+    const router = new Router(new Verifier({ ...genesis, validators }), undefined, {});
+    router.nodes.forEach((node, i) => Object.assign(node, { roundTripMs: i === 0 ? 1 : farMs, api: { getStatus: async () => ({ busy: i < busy }) } }).probe());
+    await idle();
+    assert.equal(await router.race({ timeoutMs: Infinity, hedgeMs: Infinity, attempt: async (node) => node === router.nodes[0] }), want);
+  }
+});

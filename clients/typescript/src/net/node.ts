@@ -10,6 +10,9 @@ const replyBytes = 16 << 20;
 // The largest page of a megablock that the rules admit, as the Go package `largest` derives it.
 const pageBytes = 1200 << 20;
 
+const probeMs = 1000;
+const busyMs = 5000;
+
 export interface Endpoint {
   url: string;
   /** The validator that answers there, if the charter gives it another URL. Without one, a node's word counts for no power. */
@@ -39,6 +42,9 @@ export class Node {
   readonly #waiting: Connection;
   roundTripMs = Infinity;
   avoidedUntil = 0;
+  /** Until when it counts as short of CPU, by its own word. */
+  busyUntil = 0;
+  #probedAt = -Infinity;
   /** When it was last found to have lost a transaction, and for how long that had it avoided. */
   lost = { at: -Infinity, forMs: 0 };
   /** Until when nobody waits for its word on a certificate of past validators, since it has failed to give one. */
@@ -60,6 +66,14 @@ export class Node {
     this.bulk = createClient(NodeService, transport(this.connection.http, url, interceptors, pageBytes));
     this.#waiting = dial({ url, tls, http1 });
     this.waiting = createClient(NodeService, transport(this.#waiting.http, url, interceptors, replyBytes));
+  }
+
+  /** Asks in the background whether the node is short of CPU, unless that was asked lately. */
+  probe(): void {
+    if (performance.now() < this.#probedAt + probeMs) return;
+    this.#probedAt = performance.now();
+    // One that fails is judged by the request that it has been sent.
+    this.api.getStatus({}, { timeoutMs: probeMs }).then(({ busy }) => (this.busyUntil = busy ? performance.now() + busyMs : 0), () => {});
   }
 
   close(): void {

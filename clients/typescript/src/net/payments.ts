@@ -70,7 +70,7 @@ export async function findPayment(
   const agreed = await agreeOnAccount(chain, subject, ({ keyUsed, settled, timeUnixMs: time }) =>
     ({ used: keyUsed, settled, closed: time > deadline, recent: time > deadline && time <= deadline + leastKeepMs }), signal).catch(unlessOutOfScope);
   const wanted = file ? paymentOf(file) : hasApplied;
-  if (!agreed) return othersPayment(await findUse(chain, subject, { wanted }, signal), deadline, chain.verifier.time);
+  if (!agreed) return othersPayment((await findUse(chain, subject, { wanted }, signal).catch(unlessOutOfScope)) ?? {}, deadline, chain.verifier.time);
   const { gist: { used, settled, closed, recent }, basis } = agreed;
   // A key that is free before its deadline has not paid with that deadline, so the state is known without any history.
   const { entry, other, since } = await findUse(chain, subject, { wanted, hurried: !file && !used && settled && !closed }, signal);

@@ -128,10 +128,17 @@ export class Router {
     if (failure instanceof Refused ? faults.has(failure.detail.code) : !(failure instanceof NotYet)) avoid(node, avoidMs);
   }
 
+  /** Leaves out those that are short of CPU, since the quorum may be waiting for them. Liars that alone claim to be well cannot draw the traffic. */
+  #sparing(nodes: Node[]): Node[] {
+    const now = performance.now();
+    const well = nodes.filter((node) => node.busyUntil <= now && node.avoidedUntil <= now);
+    return nodes.some((node) => node.busyUntil > now) && this.includesHonest(well) ? well : nodes;
+  }
+
   #first(): Node {
     const now = performance.now();
     if (!this.#favourite || this.#favourite.until < now || this.#favourite.node.avoidedUntil > now) {
-      this.#favourite = { node: anyOf(nearest(preferred(this.nodes))), until: now + stickMs };
+      this.#favourite = { node: anyOf(nearest(preferred(this.#sparing(this.nodes)))), until: now + stickMs };
     }
     return this.#favourite.node;
   }
@@ -171,7 +178,7 @@ export class Router {
       const another = (narrow = (nodes: Node[]) => nodes) => {
         const idle = this.nodes.filter((node) => !busy.has(node));
         const untried = idle.filter((node) => !failures.has(node));
-        if (idle.length > 0) launch(anyOf(narrow(preferred(untried.length > 0 ? untried : idle))));
+        if (idle.length > 0) launch(anyOf(narrow(preferred(this.#sparing(untried.length > 0 ? untried : idle)))));
         else awaitHedge();
       };
       const launch = (node: Node) => {

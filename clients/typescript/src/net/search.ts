@@ -1,5 +1,5 @@
 // That one node lacks the use of a key or a reference says nothing of the others, so it is sought at all.
-import { Refused, Unanswered } from "../errors.js";
+import { isOutOfScope, Unanswered } from "../errors.js";
 import { type Entry, order, type Subject } from "../verify/history.js";
 import { persistenceOf } from "./belief.js";
 import { callMs, type Chain, patienceMs } from "./chain.js";
@@ -75,7 +75,8 @@ export function findUse(chain: Chain, subject: Subject, { wanted = () => true, h
   return new Promise<Search>((resolve, reject) => {
     const end = () => {
       if (hurried || depths.confirmedSince("endpoints")) return resolve({ other, since: depths.confirmedSince("archive") });
-      reject((cause instanceof Refused && router.confirmed(cause, failures)) || new Unanswered(`too few nodes have searched the history: ${String(cause)}`, { cause }));
+      const barred = [...failures.values()].filter(isOutOfScope).map((refusal) => router.confirmed(refusal, failures)).find(Boolean);
+      reject(barred ?? new Unanswered(`too few nodes have searched the history: ${String(cause)}`, { cause }));
     };
     const progressed = () => {
       clearTimeout(stall);

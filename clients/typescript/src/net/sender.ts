@@ -34,6 +34,7 @@ export class Sender {
     const attempt = async (node: Node, signal: AbortSignal) => {
       const isFirst = attempts++ === 0;
       unrefused++;
+      node.probe();
       const receipt = await this.#through(node, transaction, signal).catch((error: unknown) => {
         const failure = explain(error);
         if (!(failure instanceof Refused)) throw failure;
