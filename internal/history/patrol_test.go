@@ -72,29 +72,29 @@ func TestAnArchiveFindsABitThatChangesWhileItRuns(t *testing.T) {
 }
 
 func TestAnArchiveWithADamagedTableStaysUpAndClaimsItsHeights(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g, disk := historytest.Genesis(4, 2, window), vfs.NewMem()
-		chain, f := historytest.NewChain(g), open(t, g, disk, Retention{})
-		var results format.Results
-		for chain.Height() < 20 {
-			if h := f.add(chain.Next(chain.Traffic(500))); chain.Height() == 7 {
-				results = h.Results[1]
-			}
+	g, disk := historytest.Genesis(4, 2, window), vfs.NewMem()
+	chain, f := historytest.NewChain(g), open(t, g, disk, Retention{})
+	var results format.Results
+	for chain.Height() < 20 {
+		if h := f.add(chain.Next(chain.Traffic(500))); chain.Height() == 7 {
+			results = h.Results[1]
 		}
-		f.check(f.db.compact(0, chain.Height()+2*window))
-		f.close()
-		rot(t, disk, "/history", ".sst", results.Append(nil))
-		f = open(t, g, disk, Retention{})
-		f.patrol(0)()
-		f.add(chain.Next(nil))
+	}
+	f.check(f.db.compact(0, chain.Height()+2*window))
+	f.close()
+	rot(t, disk, "/history", ".sst", results.Append(nil))
+	f = open(t, g, disk, Retention{})
+	for height := range chain.Height() {
+		f.check(f.inspect(height + 1))
+	}
+	f.add(chain.Next(nil))
 
-		f.unsound.heights = nil // as after a restart
-		f.check(f.loadUnsound())
-		if from := must.Get(f.Holdings()).FirstLacking(1, 1); from > 7 {
-			t.Errorf("it claims from %d", from)
-		}
-		if lost := f.Unsound(); !lost.Has(7) || lost.Count() > 3 {
-			t.Errorf("it has found %v unsound", lost)
-		}
-	})
+	f.unsound.heights = nil // as after a restart
+	f.check(f.loadUnsound())
+	if from := must.Get(f.Holdings()).FirstLacking(1, 1); from > 7 {
+		t.Errorf("it claims from %d", from)
+	}
+	if lost := f.Unsound(); !lost.Has(7) || lost.Count() > 3 {
+		t.Errorf("it has found %v unsound", lost)
+	}
 }

@@ -17,4 +17,4 @@ A weight for each leg's slack under format 5 would shrink future heights. But th
 
 **Cost.** A liar can make a node hold 168 MiB for each segment of a height where it could 128 in all, and a client 1,200 MiB where it could 256. It must really send those bytes. Ordinary heights take the same path as before.
 
-**Tests.** `TestNoShapeOfTransactionGivesMoreResultsThanTheBounds`, `TestTheLargestResultsOfASegmentCross`, `TestTheResultsOfTwoFullCutsOfJoinedLegsAreFetchedAtTheServingRate` and `TestTheTypeScriptClientTakesTheLargestPage`.
+**Tests.** `TestNoShapeOfTransactionGivesMoreResultsThanTheBounds`, `TestTheLargestResultsOfASegmentCross`, `TestTheResultsOfTwoFullCutsOfJoinedLegsAreFetchedAtALinearCost` and `TestTheTypeScriptClientTakesTheLargestPage`.
