@@ -15,7 +15,7 @@ import (
 // Heeded returns the bundles that put an issuer's orders into force, such as the leg "ledger freeze USD @bob".
 //
 // Each application keeps its own copy of an asset's policy. So a bundle has the orders, and then a leg "heed" for every
-// application that has that method. There is one bundle unless that makes too many legs. Sending one again does no harm.
+// application that has that method. There is one bundle unless the network has too many applications. Sending one again does no harm.
 // It also returns the applications that take part in bundles and cannot heed, or do not answer within ten seconds.
 // The orders do not bind those, so send them again later. If one rejects the bundle, drop its leg.
 func (c *Client) Heeded(ctx context.Context, o ReadOptions, orders ...format.Leg) (bundles [][]format.Leg, unbound []string, _ error) {
@@ -40,21 +40,28 @@ func (c *Client) Heeded(ctx context.Context, o ReadOptions, orders ...format.Leg
 		}
 	}
 	if asking.Wait(); ctx.Err() != nil {
-		return nil, nil, fmt.Errorf("ask the applications: %w", ctx.Err())
+		return nil, nil, fmt.Errorf("ask the applications: %w", ended(ctx))
 	}
-	var others []format.Leg
-	for i, app := range apps {
-		if heeds[i] {
-			others = append(others, Leg(app.Name, schema.Heed))
-		} else {
-			unbound = append(unbound, app.Name)
-		}
-	}
-	last := []format.Leg{Leg(orders[0].App, schema.Heed)} // It takes the orders out of the purse.
-	for room := format.MaxLegs - len(orders) - 1; bundles == nil || len(others) > 0; others = others[min(room, len(others)):] {
-		bundles = append(bundles, slices.Concat(orders, others[:min(room, len(others))], last))
-	}
+	bundles, unbound = bundlesOf(orders, apps, heeds)
 	return bundles, unbound, nil
+}
+
+// bundlesOf gives each application its bundle by its place in the charter, whether or not the others heed.
+// The bundles may be sent by different runs, between which an application can fall silent or come back.
+func bundlesOf(orders []format.Leg, apps []genesis.Tenant, heeds []bool) (bundles [][]format.Leg, unbound []string) {
+	room := format.MaxLegs - len(orders) - 1
+	for first := 0; first == 0 || first < len(apps); first += room {
+		legs := slices.Clone(orders)
+		for i := first; i < min(first+room, len(apps)); i++ {
+			if heeds[i] {
+				legs = append(legs, Leg(apps[i].Name, schema.Heed))
+			} else {
+				unbound = append(unbound, apps[i].Name)
+			}
+		}
+		bundles = append(bundles, append(legs, Leg(orders[0].App, schema.Heed))) // That takes the orders out of the purse.
+	}
+	return bundles, unbound
 }
 
 // heedPatience is how long an order waits for an application to answer, once its issuer's has.

@@ -47,7 +47,7 @@ Repeating an order does no harm, and brings it to applications that were added, 
 			return nil, withStatus(exitUsage, fmt.Errorf("on this network these orders take %d bundles: send each, with --part 1 to --part %[1]d", len(bundles)))
 		}
 		if len(unbound) > 0 {
-			c.note("the orders do not bind these applications, which are suspended, do not answer or have no method heed: %s", strings.Join(unbound, ", "))
+			c.warn("the orders do not bind these applications, which are suspended, do not answer or have no method heed: %s", strings.Join(unbound, ", "))
 		}
 		legs := bundles[part-1]
 		for _, name := range without {

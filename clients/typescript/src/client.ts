@@ -506,7 +506,7 @@ export class Client {
 
   /**
    * The bundles that put an issuer's orders into force, such as the leg `ledger freeze USD @bob`. Each has the orders, and a leg `heed` for
-   * each application that has that method. There is one unless that makes too many legs. `unbound` are the applications that cannot heed,
+   * each application that has that method. There is one unless the network has too many applications. `unbound` are the applications that cannot heed,
    * or do not answer within ten seconds. The orders do not bind those, so send them again later.
    */
   async heeded(orders: Leg[], limits: Limits = {}): Promise<{ bundles: Leg[][]; unbound: string[] }> {
@@ -514,19 +514,16 @@ export class Client {
     wellFormed(orders.length >= 1 && orders.length <= maxOrders && orders.every(({ application }) => application === issuer),
       `give 1 to ${maxOrders} orders, all for the application that issues the asset`);
     await this.sync(limits);
-    const [others, unbound, bundles]: [Leg[], string[], Leg[][]] = [[], [], []];
     await this.#heeds(issuer, limits); // So the others are not taken for dead while all is slow.
     const applications = this.#verifier.charterAt(this.height + 1).applications.filter(({ name, singlesOnly }) => name !== issuer && !singlesOnly);
     const patience = { signal: limits.signal, timeoutMs: heedPatienceMs };
     const heeds = await Promise.all(applications.map(async ({ name, suspended }) => !suspended && await this.#heeds(name, patience).catch(() => false)));
-    limits.signal?.throwIfAborted();
-    for (const [i, { name }] of applications.entries()) {
-      if (heeds[i]) others.push(leg(name, "heed"));
-      else unbound.push(name);
-    }
-    do bundles.push([...orders, ...others.splice(0, maxLegs - orders.length - 1), leg(issuer, "heed")]);
-    while (others.length > 0);
-    return { bundles, unbound };
+    if (limits.signal?.aborted) throw reasonOf(limits.signal);
+    // An application's bundle follows from its place in the charter, since different runs may send the bundles, and find different ones silent.
+    const [places, bundles] = [applications.map(({ name }, i) => (heeds[i] ? [leg(name, "heed")] : [])), [] as Leg[][]];
+    do bundles.push([...orders, ...places.splice(0, maxLegs - orders.length - 1).flat(), leg(issuer, "heed")]);
+    while (places.length > 0);
+    return { bundles, unbound: applications.filter((_, i) => !heeds[i]).map(({ name }) => name) };
   }
 
   /** Whether an application has the method `heed`, and runs. A node can give the schema of one that hangs, but no record. */
