@@ -37,9 +37,8 @@ var errArchiveOld = errors.New("stop the node and put back a newer archive/, or 
 // An archive keeps every committed state on disk, and needs nothing else to read them. A root is written after
 // its cells, so whatever a crash leaves is complete. One goroutine at a time writes it, while any may read.
 type archive struct {
-	last     state         // the last that it has been given; held
-	line     line          // which has that
-	found    format.Height // its newest height when it was opened
+	last     state // the last that it has been given; held
+	line     line  // which has that
 	oldest   atomic.Uint64
 	sequence pebblefs.Sequence
 	fs       vfs.FS

@@ -1,17 +1,23 @@
 package store
 
-// An archive may hold the only copy of past states. A note beside state/ and archive/ says that they belong together,
-// so that the loss of either costs no states until the operator has removed the note.
+// An archive may hold the only copy of past states. Two notes beside state/ and archive/ see
+// that the loss of either costs no states, until the operator has removed the note that the error names.
 
 import (
 	"errors"
 	"fmt"
 	"io/fs"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/durable"
 )
 
-const guardText = "This application keeps its past states in archive/. While this file exists, it gives up none because state/ or archive/ is lost.\n"
+const (
+	guardText = "This application keeps its past states in archive/. While this file exists, it does not start without them.\n"
+	lossText  = "%d is the height at which state/ was lost. While this file exists, the application imports no state until it is back there.\n"
+)
+
+func lossNote(o Options) string { return o.FS.PathJoin(o.Dir, "state.lost") }
 
 func guardNote(o Options) string { return o.FS.PathJoin(o.Dir, "archive.guard") }
 
@@ -43,17 +49,44 @@ func checkPresent(o Options, saved state) error {
 	return nil // Opening it meets any other fault.
 }
 
-// checkMaySkip fails if the state lies below its archive's newest. It has then been lost, and a better copy could run
-// the heights that an import would skip.
+// checkLosses fails if the archive has been emptied, and notes how far it had come if the state has been lost.
+//
+// That a state lies below its archive shows no loss, since a crash between their two writes leaves it so.
+func (a *archive) checkLosses(o Options, head state, found bool) error {
+	switch newest, err := a.newestHeight(); {
+	case err != nil:
+		return err
+	case newest == 0 && head.height > 0 && isGuarded(o):
+		return lostArchive(o)
+	case newest > 0 && !found:
+		return durable.ReplaceFile(o.FS, lossNote(o), fmt.Appendf(nil, lossText, newest))
+	}
+	return nil
+}
+
+// checkMaySkip fails if the state has been lost, and has yet to regain its height. A copy of it could run the heights that an import would skip.
 func (s *Store) checkMaySkip() error {
+	o := s.options
+	if !o.Archive {
+		return nil
+	}
+	note, err := o.FS.Open(lossNote(o))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer note.Close()
+	var lost format.Height
+	if _, err := fmt.Fscanf(note, lossText, &lost); err != nil {
+		return fmt.Errorf("read %s: %w: remove it to let the application skip heights", lossNote(o), err)
+	}
 	head, err := s.head()
 	if err != nil {
 		return err
 	}
-	head.tree.Release()
-	if a := s.saver.archive; a != nil && head.height < a.found && isGuarded(s.options) {
-		return fmt.Errorf("state/ is at height %d and archive/ at %d: stop the node and put back a newer state/, or remove %s to skip the states since",
-			head.height, a.found, guardNote(s.options))
+	if head.tree.Release(); head.height < lost {
+		return fmt.Errorf("state/ was lost at height %d, and is now at %d: stop the node and put back a newer copy, or remove %s to skip the states since", lost, head.height, lossNote(o))
 	}
 	return nil
 }

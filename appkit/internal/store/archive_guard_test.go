@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -45,16 +46,33 @@ func TestAnArchiveThatHasLostItsStateSkipsNoHeightsUnasked(t *testing.T) {
 	options, peer := archiveWithout(t, "store/state"), peerAt(t, 9, model{"key": "newest"})
 	for range 2 {
 		s := open(t, options)
-		if _, err := s.HeldRanges(); err == nil || !strings.Contains(err.Error(), "remove "+guardNote(options)) {
+		if _, err := s.HeldRanges(); err == nil || !strings.Contains(err.Error(), "remove "+lossNote(options)) {
 			t.Fatalf("an import begins with %v", err)
 		}
 		must.Do(s.Close())
 	}
-	must.Do(options.FS.Remove(guardNote(options)))
+	must.Do(options.FS.Remove(lossNote(options)))
 	s := open(t, options)
 	fetch(t, s, peer, 0, 9, nil)
 	must.Do(s.CommitRanges(t.Context(), 9, rootAt(peer, 9)))
-	if err := checkHeight(s, 1, model{"key": "old"}); err != nil || !isGuarded(options) {
-		t.Errorf("after the import it is guarded: %t, and the first height gives %v", isGuarded(options), err)
+	if err := checkHeight(s, 1, model{"key": "old"}); err != nil {
+		t.Errorf("after the import the first height gives %v", err)
+	}
+}
+
+// An import writes the archive first. A crash just then leaves the state from before.
+func TestAnArchiveWhoseImportWasCutShortImportsAgain(t *testing.T) {
+	options := archiveWithout(t, "store/state")
+	putBack := func() {
+		must.Do(options.FS.RemoveAll("store/state"))
+		must.Get(vfs.Clone(options.FS, options.FS, "backup", "store/state"))
+	}
+	must.Do(open(t, options).Close()) // It has once lost its state, too.
+	for _, height := range []format.Height{9, 20} {
+		putBack()
+		s, peer := open(t, options), peerAt(t, height, model{"key": "newest"})
+		fetch(t, s, peer, height-1, height, nil)
+		must.Do(s.CommitRanges(t.Context(), height, rootAt(peer, height)))
+		must.Do(s.Close())
 	}
 }

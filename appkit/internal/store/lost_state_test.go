@@ -46,7 +46,7 @@ func TestAnArchiveKeepsItsHeightsIfItsStateIsLostOrOld(t *testing.T) {
 
 	must.Do(fs.RemoveAll("store/state"))
 	must.Get(vfs.Clone(fs, fs, "backup", "store/state"))
-	must.Do(fs.Remove(guardNote(options))) // Its operator has no newer state, and lets it import.
+	must.Do(fs.Remove(lossNote(options))) // Its operator has no newer state, and lets it import.
 	s := open(t, options)
 	for _, height := range []format.Height{6, 20} {
 		fetch(t, s, peerAt(t, height, at(height)), height-1, height, nil)

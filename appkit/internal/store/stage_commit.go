@@ -48,9 +48,6 @@ func (s *Store) CommitRanges(ctx context.Context, height format.Height, root tri
 	if err != nil {
 		return fmt.Errorf("commit the ranges of height %d: %w", height, err)
 	}
-	if a := s.saver.archive; a != nil && height >= a.found {
-		_ = guard(s.options) // Should that fail, the next start tries again.
-	}
 	return nil
 }
 

@@ -6,9 +6,12 @@
 
 **Cause.** Nothing outside `archive/` said that there had been one. And nothing told an import that it would pass over what a lost state could have run.
 
-**Fix.** The kit keeps a note, `archive.guard`, beside the two. While it exists, a state does not open without its archive, and a state that lies below its archive's newest height takes no ranges. Each error names the remedies, and the operator
-who accepts the loss removes the note. A replay from the genesis needs no such word. A mark in the state's label would have been lost with `state/`, and 4d36357a could not have read it.
+**Fix.** The kit keeps a note, `archive.guard`, beside the two. While it exists, a state does not open without its archive. A start that finds an archive and no state notes the archive's height in `state.lost`,
+and the state takes no ranges below that. Each error names the remedies, and the operator who accepts the loss removes the note. A replay from the genesis needs no such word. A mark in the state's label would have been lost with `state/`, and 4d36357a could not have read it.
 
-**Cost.** In those two cases the application now waits for its operator. The note is written at the first start of this release, so a loss before that is not seen.
+**A bug in the fix.** At first any state below its archive's newest height took no ranges. A model that tested it killed an import between its two writes, which leaves just that, and the application then waited for its operator although nothing was lost.
+So a loss is now noted when it is seen, and not inferred: `TestAnArchiveWhoseImportWasCutShortImportsAgain`.
+
+**Cost.** In those two cases the application now waits for its operator. The first note is written at the first start of this release, so a loss of `archive/` before that is not seen.
 
 **Tests.** `TestAStateDoesNotOpenWithoutItsArchive` and `TestAnArchiveThatHasLostItsStateSkipsNoHeightsUnasked`.
