@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -121,5 +122,23 @@ func TestMissingResultsHideTheKeysOfTheirTransactions(t *testing.T) {
 		if !errors.Is(err, want) || (len(ids) == 1) != (want == nil) {
 			t.Errorf("the key %q gives %d entries, and %v", key, len(ids), err)
 		}
+	}
+}
+
+// A node that will not run a height itself gives up the results that no peer has, also if those peers may yet make them.
+func TestResultsThatWereGivenUpCutNoOtherApplicationsHistory(t *testing.T) {
+	bug := knownbug.Expect(t, "a node that has given up one application's results of a height begins every history above that")
+	f := newFixture(t, 2, 4)
+	f.grow(20)
+	f.late = []format.Part{1}
+	f.grow(20)
+	f.late = nil
+	f.grow(20)
+	must.Do(f.store.Abandon(2))
+	x, stop := f.start(runPostings)
+	defer stop()
+	other := format.Subject{Application: "app0"}
+	if got := f.list(x, Query{Subject: other, Limit: 100}); !slices.Equal(got, f.want[other]) {
+		bug.Errorf("it has %d entries of %d", len(got), len(f.want[other]))
 	}
 }

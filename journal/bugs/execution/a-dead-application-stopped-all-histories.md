@@ -24,5 +24,9 @@ A short deadline for `Info` would have freed the driver, but ends the session of
 
 **What is left.** After an application and all validators have failed together, nobody knows the results of the heights that were in flight until that application is back. Accounts' histories and megablocks wait at those heights, and only there.
 
+A model that tested this fix found one more case (t-node-2), which is open. A node that will not run such a height itself, because it omits the application or has skipped the height, gives those results up when no peer has them.
+Its histories of every application then begin above that height until the results come, and each page says so by its oldest height. To wait instead would let one liar keep the node from being ready, so the mend is to let
+the index pass over results that were given up as it does over those that are owed. That was not tried. `TestResultsThatWereGivenUpCutNoOtherApplicationsHistory` is expected to fail.
+
 **Tests.** `TestOneApplicationsFailureIsOnlyItsOwn`, `TestResultsOutliveAnApplicationThatFailsEverywhereBetweenTheVotesAndTheDecision`, `TestMissingResultsHideOnlyWhatTheyMayConcern`,
 `TestMissingResultsHideTheKeysOfTheirTransactions`, `TestAProgramThatNeverAnswersInfoIsUnavailable` and `TestAnApplicationThatHasStartedAndDiedHoldsUpNoCharter`.
