@@ -167,6 +167,16 @@ func TestAFrozenPayerCannotReleaseItsMoney(t *testing.T) {
 		output 1 => emitted seized @dave EUR 500 | emitted seized @bob EUR 500`)
 }
 
+func TestADollarDoesNotVetoTheReleaseOfEuros(t *testing.T) {
+	playBeforeAndAfter(t, func() *appkittest.Network { return start(t) }, `
+		bob: escrow open 7 @dave @carol 600 0; ledger withdraw EUR 500; escrow pledge @bob 7 @dave @carol EUR all %0.0
+		bob: ledger withdraw USD 1; escrow fund @bob 7 @dave @carol all 1
+		alice: ledger freeze USD @bob; ledger freeze USD @dave; escrow heed; ledger heed
+		carol: escrow release @bob 7 1
+		dave: escrow claim @bob 7 EUR 1; ledger deposit @dave EUR all
+		bob: escrow release @bob 7 1 => closed | closed`)
+}
+
 func TestNoFriendBuysOutAProviderThatIsTakenOffTheList(t *testing.T) {
 	playWithRealMoney(t, fundExchange+`
 		bob: exchange add 0 1000000 1000000 1000000

@@ -278,7 +278,7 @@ export const RULES = {
   escrow: { ...till,
     "open r@@st": (r, payee, arbiter, s, t) => { create(r, [after(s), leg.sender, payee, arbiter, 0n, 0n]); tip(t); },
     "fund @r@@p": (c, r, payee, arbiter, p) => { const d = object(c, r); must(d[2] === payee && d[3] === arbiter, "changed"); add(openDeal(d), 5, payIn(d, p)); },
-    "release @r": (c, r) => { const d = openDeal(object(c, r)); only(d[1], d[3]); d[4] = 1n; if (leg.rules >= 5 && d[5]) moves("USD", d[1], d[2]); },
+    "release @r": (c, r) => { const d = openDeal(object(c, r)); only(d[1], d[3]); d[4] = 1n; if (leg.rules >= 5 && d[5] && leg.sender === d[1]) moves("USD", d[1]); },
     "refund @r": (c, r) => { const d = openDeal(object(c, r)); only(d[2], d[3]); d[4] = 2n; },
     "collect @r": (c, r) => { const d = object(c, r); must(d[4], "early"); only(d[4] === 1n ? d[2] : d[1]); must(d[5], "funds"); moves("USD", d[1]); collect(d[5]); d[5] = 0n; },
     "seize @ra": (c, r, a) => { const d = object(c, r); warranted(a); must(a === "USD", "funds"); seizeAll(d, d[4] === 1n && !isWithheld(d) ? 2 : 1, 5); }, // Nothing is pledged here.

@@ -156,9 +156,9 @@ func release(leg *appkit.Leg, o *owned.Object[deal], _ struct{}) error {
 	if d.state != undecided {
 		return errDecided
 	}
-	if d.state = released; d.held > 0 && leg.Rules >= rule.Mended {
+	// Nothing bars the arbiter, since anybody can add a dollar to a deal in another asset. The payee cannot collect a barred payer's.
+	if d.state = released; d.held > 0 && leg.Rules >= rule.Mended && leg.Sender == d.payer {
 		leg.Moves(till.Asset, d.payer)
-		leg.Moves(till.Asset, d.payee)
 	}
 	return rule.Only(leg, "payer or the arbiter", d.payer, d.arbiter)
 }

@@ -37,8 +37,8 @@ func foundEscrow(app *application) {
 	app.on("release @payer reference serial", deals.update(func(l *leg, d *deal) bool {
 		require(d.State == open, "closed")
 		require(l.sender == d.Payer || l.sender == d.Arbiter, "denied")
-		if d.State = released; app.rules >= 5 && d.Held > 0 {
-			l.moves(usd, d.Payer, d.Payee)
+		if d.State = released; app.rules >= 5 && d.Held > 0 && l.sender == d.Payer {
+			l.moves(usd, d.Payer)
 		}
 		return true
 	}))
