@@ -57,16 +57,28 @@ func writtenOf(fields []field, record unsafe.Pointer) []field {
 // excuseAdded notes what a record that is about to be set grows by because of its added numbers. Its sender has not asked for
 // them, and the same call fitted its growth under the earlier rules. A new record that is zero without them is excused whole.
 func (t *Table[K, R]) excuseAdded(s *state, key []byte, record *R) {
-	s.inView = true
-	stored := s.view.Get(key)
-	s.inView = false
 	var old R
-	if stored != nil {
+	if stored := s.peek(key); stored != nil {
 		old, _ = t.decode(stored)
 	} else if first := t.record.under(0); bytes.Equal(first.append(nil, record), first.append(nil, &old)) {
 		s.excused = s.excused.Plus(trie.SizeOf(key, first.append(nil, record)))
 	}
 	s.excused.Bytes += max(t.record.addedBytes(record)-t.record.addedBytes(&old), 0)
+}
+
+// excuseNew notes a record that is about to be set, unless its key has one.
+func (s *state) excuseNew(key, value []byte) {
+	if s.peek(key) == nil {
+		s.excused = s.excused.Plus(trie.SizeOf(key, value))
+	}
+}
+
+// peek reads a record beside the meter.
+func (s *state) peek(key []byte) []byte {
+	s.inView = true
+	stored := s.view.Get(key)
+	s.inView = false
+	return stored
 }
 
 // addedBytes returns how much of a record's encoding its added numbers take.

@@ -106,7 +106,9 @@ func (l *Leg) enforce(orders []order) {
 		l.budget = MeterLimit
 		delisted := o.subject == subjectAllowed && !o.on && policies.Get(l, assetName{o.asset}).restricted
 		if l.frozen != nil && (delisted || o.subject == subjectFrozen && o.on) {
+			l.enforcing = true
 			l.frozen(l, o.asset, o.account)
+			l.enforcing = false
 		}
 	}
 }

@@ -75,3 +75,18 @@ func TestAFullStateTakesARecordOfAddedNumbersAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordsThatAnOrderMakesAnApplicationAddAreNoGrowth(t *testing.T) {
+	for growth, want := range map[uint64]string{100: CodeFull, 400: ""} {
+		run := openSecond(t, App{PolicyRules: 1, Run: Methods{}.Run, Frozen: func(leg *Leg, _ string, _ Address) {
+			for key := range uint64(5) {
+				purses.Set(leg, key, purse{balance: 1})
+			}
+		}})
+		item := heeding(orderFrom("tally", order{gold, subjectFrozen, Address{2}, true}), false)
+		item.LegGrowth = &growth
+		if before, after := run(1, item), run(2, item); before != CodeFull || after != want {
+			t.Errorf("with a growth of %d the code is %q under the earlier rules, and then %q", growth, before, after)
+		}
+	}
+}

@@ -50,8 +50,10 @@ type state struct {
 	added   int    // how many numbers with the tag since the records that were set have
 	survey  survey // nil, unless the call is only to learn of types
 
-	excuses bool      // the rules excuse added numbers, and the leg is near enough to a bound for that to matter
-	excused trie.Size // what the leg's writes have added only because of numbers with the tag since
+	excuses bool // the rules excuse added numbers, and the leg is near enough to a bound for that to matter
+	// enforcing is set while [App.Frozen] runs, whose records the sender of an order cannot foresee.
+	enforcing bool
+	excused   trie.Size // what the leg's writes have added only because of those, or of numbers with the tag since
 }
 
 func (s *state) reader() *state { return s }
@@ -139,7 +141,9 @@ func (t *Table[K, R]) Set(w Writer, key K, record R) {
 	keyBytes := len(s.scratch)
 	s.scratch = t.record.append(s.scratch, &record)
 	added := len(t.record.written(&record)) - len(t.record.under(0))
-	if s.added += added; added > 0 && s.excuses {
+	if s.added += added; s.enforcing {
+		s.excuseNew(s.scratch[:keyBytes], s.scratch[keyBytes:])
+	} else if added > 0 && s.excuses {
 		t.excuseAdded(s, s.scratch[:keyBytes], &record)
 	}
 	s.put(s.scratch[:keyBytes], s.scratch[keyBytes:])
