@@ -43,10 +43,11 @@ func tokenOf(asset string) common.Address {
 }
 
 // watchedPayers yields the owners of those holdings from which logs show a transfer, whoever has made that.
+// A transfer of zero is none, since anybody can make one in the midst of another's transaction.
 func watchedPayers(leg *appkit.Leg, logs []*types.Log) iter.Seq[owner] {
 	return func(yield func(owner) bool) {
 		for _, l := range logs {
-			if leg.Rules < 2 || len(l.Topics) != 3 || l.Topics[0] != transfer {
+			if leg.Rules < 2 || len(l.Topics) != 3 || l.Topics[0] != transfer || common.BytesToHash(l.Data) == (common.Hash{}) {
 				continue
 			}
 			if o := owners.Get(leg, holding{l.Address, common.BytesToAddress(l.Topics[1][:])}); o.Asset != "" && !yield(o) {

@@ -85,6 +85,8 @@ func TestAFrozenAccountsTokensStayWithItUnderRules2(t *testing.T) {
 	w.order("freeze")
 	w.want(appkit.CodeBarred, "bob", pass)
 	pull("failed")
+	// Anybody may pull nothing from anybody, so that must not fail a transaction whose contract calls a stranger's.
+	w.want("", "alice", call("bankA", usd, "transferFrom(address,address,uint256)", bob, friend.Address, 0))
 	w.order("unfreeze")
 	w.want("", "bob", pass)
 	pull("ok")

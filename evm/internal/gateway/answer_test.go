@@ -133,3 +133,22 @@ func TestACallOfManySlotsTakesFewRoundTrips(t *testing.T) {
 		}
 	})
 }
+
+// A guess of zero never leads to the end of such a list, so a run that guesses burns all its gas.
+func TestACallThatWalksAListGuessesOnlyOnce(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
+		c := startChain(t)
+		runs := must.Get(inView(t.Context(), c.startGateway(vfs.NewCrashableMem()).g, nil, func(v *view) (runs int, _ error) {
+			v.withoutGuesses(func() {
+				runs++
+				for i := 0; i < 40 && len(v.guessed) == 0; i++ {
+					v.Account(common.Address{byte(i)})
+				}
+			})
+			return runs, nil
+		}))
+		if runs != 2 {
+			t.Errorf("it ran %d times", runs)
+		}
+	})
+}

@@ -26,7 +26,7 @@ func (c Config) actor() ed25519.PrivateKey {
 func (c Config) Actor() format.Address { return format.AddressOf(c.actor()) }
 
 // A relayed is a bundle that the gateway has signed. It is stored before it is sent, under the digest that its Ethereum key has
-// signed. That covers the gateway's actor, so nobody else can send it. Its first outcome is thus its last, even if that is a rejection.
+// signed. That covers the gateway's actor, so only a gateway with this key can send it. Its first outcome is thus its last, even if that is a rejection.
 type relayed struct {
 	ID format.ID
 	Tx []byte // until it has an outcome
@@ -163,6 +163,14 @@ func (g *Gateway) submitBundle(ctx context.Context, r *relayed) (*relayed, error
 	case err != nil:
 		return nil, fmt.Errorf("the bundle was sent, and may apply, so send the same request again to learn its outcome: %w", err)
 	default:
-		return &relayed{ID: r.ID, Height: receipt.Height, Status: receipt.Outcome.Status.String(), Outcome: receipt.Outcome.String()}, nil
+		return r.settledBy(receipt)
 	}
+}
+
+// settledBy returns a bundle with its outcome. A used nonce is none, since another gateway with the same key may have sent the bundle first.
+func (r *relayed) settledBy(receipt *client.Receipt) (*relayed, error) {
+	if _, err := fmt.Sscanf(receipt.Outcome.Reason, machine.NonceReason, new(uint64)); err == nil {
+		return nil, fmt.Errorf("the nonce is used, perhaps by this very bundle through another gateway: %s", receipt.Outcome.Reason)
+	}
+	return &relayed{ID: r.ID, Height: receipt.Height, Status: receipt.Outcome.Status.String(), Outcome: receipt.Outcome.String()}, nil
 }

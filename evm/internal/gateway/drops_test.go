@@ -16,6 +16,7 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/client/evm"
 	"tidewater.example/megablock/evm/internal/evmtest"
+	"tidewater.example/megablock/evm/internal/machine"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
 )
@@ -208,4 +209,13 @@ func TestARepeatDoesNotUndoItsReplacement(t *testing.T) {
 			t.Errorf("the payee has %s", paid)
 		}
 	})
+}
+
+func TestABundleWhoseNonceAnotherGatewayHasUsedIsNotCalledRejected(t *testing.T) {
+	for reason, final := range map[string]bool{fmt.Sprintf(machine.NonceReason, 1): false, "its deadline has passed": true} {
+		receipt := &client.Receipt{Receipt: format.Receipt{Outcome: format.Reject(0, "unauthorized", reason)}}
+		if r, err := (&relayed{}).settledBy(receipt); (err == nil) != final || final && r.Status != "rejected" {
+			t.Errorf("%s: it is %+v (%v)", reason, r, err)
+		}
+	}
 }

@@ -24,7 +24,8 @@ const (
 	workTime   = 10 * time.Second
 	keptReads  = 1 << 17
 	// A run of a call waits for maxWaits reads, one after another. It guesses up to maxGuesses more, which are then read together.
-	maxWaits, maxGuesses = 4, 4096
+	// If it has guessed fewer than leastGuesses, each read depends on the one before, and the next run waits for all.
+	maxWaits, leastGuesses, maxGuesses = 4, 8, 4096
 )
 
 // A when names a block. Nil is the latest.
@@ -174,6 +175,10 @@ func (v *view) withoutGuesses(run func()) {
 	for v.err == nil {
 		v.waits, v.guessed = 0, map[string]bool{}
 		if run(); len(v.guessed) == 0 || v.err != nil {
+			return
+		} else if len(v.guessed) < leastGuesses {
+			v.guessed = nil
+			run()
 			return
 		}
 		var keys [][]byte
