@@ -18,6 +18,20 @@ func TestAnIssuerControlsItsMoney(t *testing.T) {
 	audit(t, network)
 }
 
+// Networks keep those rules until their councils pass the next, and replay their history under them for good.
+func TestIssuersKeepTheirResultsFromBeforeRules5(t *testing.T) {
+	const release = "bob: escrow release @bob 7 1\n"
+	earlier := strings.NewReplacer(
+		release, "", "bob: lending repay EUR 1000\n", "bob: lending repay EUR 1000\n"+release,
+		"borrow EUR 19000000000 => barred", "borrow EUR 1000 => barred",
+		"seized @bob USD 500", "seized @dave USD 500",
+		"SEK USD 30 0 0 0 1", "SEK USD 30 0 0 0",
+	)
+	for _, name := range []string{"issuers", "creation"} {
+		startWith(t, underRules4()).Play(t, earlier.Replace(script(t, name)))
+	}
+}
+
 func TestACurrencyAndItsPoolAreMadeWhileTheNetworkRuns(t *testing.T) {
 	address := start(t).Address
 	sections := must.Get(apps.Found([]ledger.Asset{

@@ -71,13 +71,13 @@ func TestRetiredReferencesStopGrowing(t *testing.T) {
 
 func TestAVeryLatePaymentForALapsedInvoiceReachesNoNewOne(t *testing.T) {
 	t.Parallel()
-	start(t).Play(t, `
+	playWithDemoMoney(t, `
 		dave: invoices issue 7 @bob 500 60 0
 		wait 60s
 		dave: invoices tidy
 		wait 1000h
 		dave: invoices issue 7 @erin 500 60 0
-		bob: ledger withdraw USD 500; invoices pay @dave 7 all 1 => not_found at 1`)
+		bob: ledger withdraw USD 500; invoices pay @dave 7 all 1 => changed at 1 | not_found at 1`)
 }
 
 // churn lets invoices lapse, one a height and a second, under references from the first on.

@@ -10,23 +10,28 @@ import (
 	"tidewater.example/megablock/format"
 )
 
+// playWithDemoMoney is [playBeforeAndAfter] on the usual network.
+func playWithDemoMoney(t *testing.T, script string) {
+	t.Helper()
+	playBeforeAndAfter(t, func() *appkittest.Network { return start(t) }, script)
+}
+
 // Each of these was signed for the first object, and comes once there is a second with the same ID.
 func TestNoLateCallReachesALaterObject(t *testing.T) {
 	const pay = "bob: ledger withdraw USD 5; "
 	for create, calls := range map[string][]string{
-		"invoices issue 7 @bob 500 60 0": {pay + "invoices pay @dave 7 all%s => not_found at 1", "dave: invoices waive @dave 7 1%s => changed"},
-		"auction list 7 60 0":            {pay + "auction bid @dave 7 all%s => not_found at 1"},
+		"invoices issue 7 @bob 500 60 0": {pay + "invoices pay @dave 7 all%s => changed at 1 | not_found at 1", "dave: invoices waive @dave 7 1%s => changed"},
+		"auction list 7 60 0":            {pay + "auction bid @dave 7 all%s => changed at 1 | not_found at 1"},
 		"escrow open 7 @bob @carol 60 0": {
-			pay + "escrow fund @dave 7 @bob @carol all%s => not_found at 1", pay + "escrow pledge @dave 7 @bob @carol USD all%s => not_found at 1",
-			"carol: escrow release @dave 7%s => not_found", "carol: escrow refund @dave 7%s => not_found",
+			pay + "escrow fund @dave 7 @bob @carol all%s => changed at 1 | not_found at 1", pay + "escrow pledge @dave 7 @bob @carol USD all%s => changed at 1 | not_found at 1",
+			"carol: escrow release @dave 7%s => changed | not_found", "carol: escrow refund @dave 7%s => changed | not_found",
 		},
 	} {
-		network := start(t)
-		network.Play(t, fmt.Sprintf("dave: %s\noutput 0 => returned 1\nwait 1000h\ndave: %[1]s\noutput 0 => returned 2", create))
+		lines := fmt.Sprintf("dave: %s\noutput 0 => returned 1\nwait 1000h\ndave: %[1]s\noutput 0 => returned 2\n", create)
 		for _, call := range calls {
-			network.Play(t, fmt.Sprintf(call, " 1"))
-			network.Play(t, fmt.Sprintf(call, "")) // as for an object of earlier rules
+			lines += fmt.Sprintf(call+"\n", " 1") + fmt.Sprintf(call+"\n", "") // The second is as for an object of earlier rules.
 		}
+		playWithDemoMoney(t, lines)
 	}
 }
 
