@@ -1,7 +1,7 @@
 # What stays open of the bugs that were found at 4d36357a
 
 Models found these bugs by testing and reading, and a model compiled this table from the journal and the marked tests. [The known issues](../../docs/known-issues.md) describe those that stay, without the IDs.
-Of 260 IDs, 94 are mended, 24 partly mended, 118 open, and 20 are limits. Some bugs have two IDs.
+Of 260 IDs, 99 are mended, 24 partly mended, 113 open, and 20 are limits. Some bugs have two IDs.
 "Mended" is the word of its journal entry, and may need format 5 or an application's new rules. A marked test is expected to fail. The K numbers are not those of earlier entries.
 
 | ID | State | Journal | Marked test |
@@ -18,7 +18,7 @@ Of 260 IDs, 94 are mended, 24 partly mended, 118 open, and 20 are limits. Some b
 | pay-10 | mended | [a-liar-spoke-for-pruned-heights](../bugs/client/a-liar-spoke-for-pruned-heights.md) | |
 | pay-11 | mended | [index-of-accounts-and-void-heights](../bugs/command/index-of-accounts-and-void-heights.md) | |
 | pay-12 | mended | [amend-dropped-its-idempotency-key](../bugs/command/amend-dropped-its-idempotency-key.md) | |
-| pay-13 | open | | none |
+| pay-13 | mended | [a-round-trip-for-each-old-height](../bugs/client/a-round-trip-for-each-old-height.md) | |
 | pay-14 | mended | [a-goaway-crashed-node](../bugs/client/a-goaway-crashed-node.md) | |
 | evm-1 | mended | [odd-legs-ended-every-gateway](../bugs/evm/odd-legs-ended-every-gateway.md) | |
 | evm-2 | mended | [a-call-named-the-next-block](../bugs/evm/a-call-named-the-next-block.md) | |
@@ -37,7 +37,7 @@ Of 260 IDs, 94 are mended, 24 partly mended, 118 open, and 20 are limits. Some b
 | evm-15 | mended | [answers-took-gigabytes](../bugs/evm/answers-took-gigabytes.md) | |
 | evm-16 | mended | [odd-legs-ended-every-gateway](../bugs/evm/odd-legs-ended-every-gateway.md) | |
 | money-1 | mended | [a-stranger-set-the-first-price](../bugs/applications/a-stranger-set-the-first-price.md) | |
-| money-2 | open | | none |
+| money-2 | mended | [two-members-could-not-trade](../bugs/client/two-members-could-not-trade.md) | |
 | money-3 | mended | [orders-that-bound-too-little-or-too-much](../bugs/applications/orders-that-bound-too-little-or-too-much.md) | |
 | money-4 | mended | [orders-that-bound-too-little-or-too-much](../bugs/applications/orders-that-bound-too-little-or-too-much.md) | |
 | money-5 | mended | [added-numbers-counted-as-growth](../bugs/kit/added-numbers-counted-as-growth.md) | |
@@ -56,15 +56,15 @@ Of 260 IDs, 94 are mended, 24 partly mended, 118 open, and 20 are limits. Some b
 | ops-7 | mended | [an-archive-gave-up-past-states-without-a-word](../bugs/kit/an-archive-gave-up-past-states-without-a-word.md) | |
 | outside-1 | mended | [grant-halts-tmkms](../bugs/consensus/grant-halts-tmkms.md) | |
 | outside-2 | mended | [far-deadline-stopped-readers](../bugs/command/far-deadline-stopped-readers.md) | |
-| outside-3 | open | | none |
+| outside-3 | mended | [a-slow-signer-could-never-pay](../bugs/client/a-slow-signer-could-never-pay.md) | |
 | outside-4 | partly mended | [a-subdomain-spent-with-a-passkey](../bugs/client/a-subdomain-spent-with-a-passkey.md) | `TestAPasskeyOfTheFirstFormSignsOnlyAtItsOrigin` |
 | outside-5 | mended | [a-subdomain-spent-with-a-passkey](../bugs/client/a-subdomain-spent-with-a-passkey.md) | |
-| outside-6 | open | | none |
+| outside-6 | mended | [watches-took-a-pages-connections](../bugs/client/watches-took-a-pages-connections.md) | |
 | outside-7 | mended | [a-slow-signer-held-up-all](../bugs/client/a-slow-signer-held-up-all.md) | |
 | outside-8 | mended | [misspelt-name-left-tables-shared](../bugs/node/misspelt-name-left-tables-shared.md) | |
-| outside-9 | mended | [encrypting-left-the-plain-key](../bugs/command/encrypting-left-the-plain-key.md) | |
+| outside-9 | mended | [a-module-could-not-sign-a-long-transaction](../bugs/client/a-module-could-not-sign-a-long-transaction.md), [encrypting-left-the-plain-key](../bugs/command/encrypting-left-the-plain-key.md) | |
 | outside-10 | mended | [encrypting-left-the-plain-key](../bugs/command/encrypting-left-the-plain-key.md) | |
-| outside-11 | open | | none |
+| outside-11 | mended | [following-several-accounts-from-0](../bugs/command/following-several-accounts-from-0.md) | |
 | outside-12 | mended | [lost-line-made-an-auditor](../bugs/node/lost-line-made-an-auditor.md) | |
 | record-1 | partly mended | [a-new-disk-stopped-keyed-payments](../bugs/client/a-new-disk-stopped-keyed-payments.md), [a-dead-application-stopped-all-histories](../bugs/execution/a-dead-application-stopped-all-histories.md) | none |
 | record-2 | mended | [a-liar-spoke-for-pruned-heights](../bugs/client/a-liar-spoke-for-pruned-heights.md) | |
@@ -79,9 +79,9 @@ Of 260 IDs, 94 are mended, 24 partly mended, 118 open, and 20 are limits. Some b
 | leads-2 | mended | [a-dropped-transaction-paid](../bugs/evm/a-dropped-transaction-paid.md) | |
 | leads-3 | partly mended | [a-paid-bundle-was-not-sent](../bugs/evm/a-paid-bundle-was-not-sent.md) | none |
 | leads-4 | mended | [a-deposit-ignored-the-checksum](../bugs/evm/a-deposit-ignored-the-checksum.md) | |
-| leads-5 | partly mended | [orders-that-bound-too-little-or-too-much](../bugs/applications/orders-that-bound-too-little-or-too-much.md) | none |
+| leads-5 | partly mended | [orders-that-bound-too-little-or-too-much](../bugs/applications/orders-that-bound-too-little-or-too-much.md) | `TestAFrozenPayerCannotReleaseItsPledges` |
 | leads-6 | partly mended | [orders-that-bound-too-little-or-too-much](../bugs/applications/orders-that-bound-too-little-or-too-much.md) | `TestNoFriendBuysOutAProviderThatWasNeverOnTheList` |
-| leads-7 | partly mended | [an-installed-till-paid-tips](../bugs/applications/an-installed-till-paid-tips.md) | none |
+| leads-7 | partly mended | [an-installed-till-paid-tips](../bugs/applications/an-installed-till-paid-tips.md) | `TestATillThatIsInstalledUnderEarlierRulesPaysNoTips` |
 | leads-8 | mended | [half-a-character-made-two-keys-one](../bugs/client/half-a-character-made-two-keys-one.md) | |
 | leads-9 | mended | [encrypting-left-the-plain-key](../bugs/command/encrypting-left-the-plain-key.md) | |
 | leads-10 | mended | [a-liar-showed-an-old-rejection](../bugs/client/a-liar-showed-an-old-rejection.md) | |
@@ -132,8 +132,8 @@ Of 260 IDs, 94 are mended, 24 partly mended, 118 open, and 20 are limits. Some b
 | K14 | limit | | none |
 | K15 | partly mended | [a-copy-outlived-its-timeout-and-rejection](../bugs/abci/a-copy-outlived-its-timeout-and-rejection.md) | `TestACosmosTransactionWhoseSignatureFitsOtherBytesStaysRejected` |
 | K16 | mended | [a-copy-outlived-its-timeout-and-rejection](../bugs/abci/a-copy-outlived-its-timeout-and-rejection.md) | |
-| K17 | partly mended | [a-forgotten-key-paid-again](../bugs/client/a-forgotten-key-paid-again.md) | none |
-| K18 | partly mended | [a-forgotten-key-paid-again](../bugs/client/a-forgotten-key-paid-again.md) | none |
+| K17 | partly mended | [a-forgotten-key-paid-again](../bugs/client/a-forgotten-key-paid-again.md) | `TestAForgottenKeyDoesNotPayAgainOnceItsHeightIsPruned` |
+| K18 | partly mended | [a-forgotten-key-paid-again](../bugs/client/a-forgotten-key-paid-again.md) | `TestAForgottenKeyDoesNotPayAgainOnceItsHeightIsPruned` |
 | K19 | limit | | `TestAClockThatIsSlowByLessThanAHaltDoesNotDelayTheTime` |
 | K20 | limit | | `TestOneRightClockKeepsTheChainsTime` |
 | K21 | partly mended | [old-queries-by-new-rules](../bugs/execution/old-queries-by-new-rules.md) | `TestANetworkThatLacksRulesFromRunsNoOldQueryByNewRules` |
@@ -248,12 +248,12 @@ Of 260 IDs, 94 are mended, 24 partly mended, 118 open, and 20 are limits. Some b
 | K130 | open | | `TestANamedQueryFromBeforeAnUpgradeIsAnswered` |
 | K131 | open | | `TestAnArchiveReadsAnABCIApplicationsPastAfterAnImport` |
 | K132 | open | | `TestAnApplicationThatIsAheadIsReadHoweverSlowlyItsBlockSettles` |
-| K133 | open | | none |
+| K133 | open | | `TestAnApplicationThatSavesEveryBlockIsNotRestarted` |
 | K134 | open | | `TestAStatementProvesItsBalancesBeforeItReadsTheMovements` |
 | K135 | open | | `TestAPayersWaitingBundlesKeepOutNoFileOfOneLeg` |
 | K136 | open | | `TestASlowBundleRunsOnAnIdleChain` |
 | K137 | open | | `TestAnUnusedReferenceOutlastsManyGaps` |
-| K138 | partly mended | | none |
+| K138 | partly mended | [typescript-fed-a-starved-validator](../bugs/client/typescript-fed-a-starved-validator.md) | none |
 | K139 | open | | `TestANodeThatLacksRulesFromWaitsForPeersWhoseApplicationsStartLate`, `TestAValidatorThatIsNearTheTipAsksForRulesFromToo` |
 | K140 | open | | `TestAQuarantinedBundleCanBeReplayedAfterLaterSingles`, `TestAQuarantinedBundleLeavesEvidenceOnANodeThatHadNotFinishedIt` |
 | K141 | open | | `TestAChainThatAdvancesOverTheSlowestLinksIsNotCalledStalledBesideASilentValidator` |
