@@ -1,7 +1,7 @@
 # What stays open of the bugs that were found at 4d36357a
 
 Models found these bugs by testing and reading, and a model compiled this table from the journal and the marked tests. [The known issues](../../docs/known-issues.md) describe those that stay, without the IDs.
-Of 260 IDs, 99 are mended, 24 partly mended, 113 open, and 20 are limits. Some bugs have two IDs.
+Of 273 IDs, 104 are mended, 27 partly mended, 118 open, and 20 are limits. Some bugs have two IDs.
 "Mended" is the word of its journal entry, and may need format 5 or an application's new rules. A marked test is expected to fail. The K numbers are not those of earlier entries.
 
 | ID | State | Journal | Marked test |
@@ -28,7 +28,7 @@ Of 260 IDs, 99 are mended, 24 partly mended, 113 open, and 20 are limits. Some b
 | evm-6 | mended | [tips-could-never-be-spent](../bugs/evm/tips-could-never-be-spent.md) | |
 | evm-7 | partly mended | [a-dropped-transaction-paid](../bugs/evm/a-dropped-transaction-paid.md) | `TestEthersCatchesADropThatComesWhileItWaits` |
 | evm-8 | mended | [a-scoped-gateway-relayed-no-bundle](../bugs/evm/a-scoped-gateway-relayed-no-bundle.md) | |
-| evm-9 | mended | [a-paid-bundle-was-not-sent](../bugs/evm/a-paid-bundle-was-not-sent.md) | |
+| evm-9 | mended | [a-paid-bundle-was-not-sent](../bugs/evm/a-paid-bundle-was-not-sent.md), [a-second-gateway-called-a-bundle-rejected](../bugs/evm/a-second-gateway-called-a-bundle-rejected.md) | |
 | evm-10 | mended | [padding-starved-an-inner-call](../bugs/evm/padding-starved-an-inner-call.md) | |
 | evm-11 | mended | [a-dropped-transaction-paid](../bugs/evm/a-dropped-transaction-paid.md) | |
 | evm-12 | mended | [send-ran-in-a-bundle](../bugs/evm/send-ran-in-a-bundle.md) | |
@@ -38,13 +38,13 @@ Of 260 IDs, 99 are mended, 24 partly mended, 113 open, and 20 are limits. Some b
 | evm-16 | mended | [odd-legs-ended-every-gateway](../bugs/evm/odd-legs-ended-every-gateway.md) | |
 | money-1 | mended | [a-stranger-set-the-first-price](../bugs/applications/a-stranger-set-the-first-price.md) | |
 | money-2 | mended | [two-members-could-not-trade](../bugs/client/two-members-could-not-trade.md) | |
-| money-3 | mended | [orders-that-bound-too-little-or-too-much](../bugs/applications/orders-that-bound-too-little-or-too-much.md) | |
+| money-3 | partly mended | [orders-that-bound-too-little-or-too-much](../bugs/applications/orders-that-bound-too-little-or-too-much.md) | `TestAnotherIssuerCannotUseUpTheRoomForAFreeze` |
 | money-4 | mended | [orders-that-bound-too-little-or-too-much](../bugs/applications/orders-that-bound-too-little-or-too-much.md) | |
 | money-5 | mended | [added-numbers-counted-as-growth](../bugs/kit/added-numbers-counted-as-growth.md) | |
 | money-6 | mended | [an-index-page-showed-rivals-holdings](../bugs/api/an-index-page-showed-rivals-holdings.md) | |
 | money-7 | mended | [orders-that-bound-too-little-or-too-much](../bugs/applications/orders-that-bound-too-little-or-too-much.md) | |
 | money-8 | mended | [orders-that-bound-too-little-or-too-much](../bugs/applications/orders-that-bound-too-little-or-too-much.md) | |
-| money-9 | mended | [a-dead-application-stopped-every-order](../bugs/client/a-dead-application-stopped-every-order.md) | |
+| money-9 | mended | [a-dead-application-stopped-every-order](../bugs/client/a-dead-application-stopped-every-order.md), [an-order-skipped-an-application-in-silence](../bugs/client/an-order-skipped-an-application-in-silence.md) | |
 | money-10 | mended | [one-issuer-locked-lending](../bugs/applications/one-issuer-locked-lending.md) | |
 | money-11 | mended | [lost-line-made-an-auditor](../bugs/node/lost-line-made-an-auditor.md) | |
 | ops-1 | mended | [followers-of-chosen-applications-starved-those-below](../bugs/history/followers-of-chosen-applications-starved-those-below.md) | |
@@ -66,7 +66,7 @@ Of 260 IDs, 99 are mended, 24 partly mended, 113 open, and 20 are limits. Some b
 | outside-10 | mended | [encrypting-left-the-plain-key](../bugs/command/encrypting-left-the-plain-key.md) | |
 | outside-11 | mended | [following-several-accounts-from-0](../bugs/command/following-several-accounts-from-0.md) | |
 | outside-12 | mended | [lost-line-made-an-auditor](../bugs/node/lost-line-made-an-auditor.md) | |
-| record-1 | partly mended | [a-new-disk-stopped-keyed-payments](../bugs/client/a-new-disk-stopped-keyed-payments.md), [a-dead-application-stopped-all-histories](../bugs/execution/a-dead-application-stopped-all-histories.md) | none |
+| record-1 | partly mended | [a-new-disk-stopped-keyed-payments](../bugs/client/a-new-disk-stopped-keyed-payments.md), [a-dead-application-stopped-all-histories](../bugs/execution/a-dead-application-stopped-all-histories.md) | `TestResultsThatWereGivenUpCutNoOtherApplicationsHistory` |
 | record-2 | mended | [a-liar-spoke-for-pruned-heights](../bugs/client/a-liar-spoke-for-pruned-heights.md) | |
 | record-3 | mended | [a-new-disk-stopped-keyed-payments](../bugs/client/a-new-disk-stopped-keyed-payments.md) | |
 | stress-1 | mended | [results-too-large-to-run-or-fetch](../bugs/execution/results-too-large-to-run-or-fetch.md) | |
@@ -79,7 +79,7 @@ Of 260 IDs, 99 are mended, 24 partly mended, 113 open, and 20 are limits. Some b
 | leads-2 | mended | [a-dropped-transaction-paid](../bugs/evm/a-dropped-transaction-paid.md) | |
 | leads-3 | partly mended | [a-paid-bundle-was-not-sent](../bugs/evm/a-paid-bundle-was-not-sent.md) | none |
 | leads-4 | mended | [a-deposit-ignored-the-checksum](../bugs/evm/a-deposit-ignored-the-checksum.md) | |
-| leads-5 | partly mended | [orders-that-bound-too-little-or-too-much](../bugs/applications/orders-that-bound-too-little-or-too-much.md) | `TestAFrozenPayerCannotReleaseItsPledges` |
+| leads-5 | partly mended | [a-dollar-vetoed-a-release](../bugs/applications/a-dollar-vetoed-a-release.md), [orders-that-bound-too-little-or-too-much](../bugs/applications/orders-that-bound-too-little-or-too-much.md) | `TestAFrozenPayerCannotReleaseItsPledges` |
 | leads-6 | partly mended | [orders-that-bound-too-little-or-too-much](../bugs/applications/orders-that-bound-too-little-or-too-much.md) | `TestNoFriendBuysOutAProviderThatWasNeverOnTheList` |
 | leads-7 | partly mended | [an-installed-till-paid-tips](../bugs/applications/an-installed-till-paid-tips.md) | `TestATillThatIsInstalledUnderEarlierRulesPaysNoTips` |
 | leads-8 | mended | [half-a-character-made-two-keys-one](../bugs/client/half-a-character-made-two-keys-one.md) | |
@@ -102,13 +102,13 @@ Of 260 IDs, 99 are mended, 24 partly mended, 113 open, and 20 are limits. Some b
 | clients-1 | mended | [tools-could-not-send-without-a-coin](../bugs/evm/tools-could-not-send-without-a-coin.md) | |
 | clients-2 | mended | [gateway-called-other-bytes-failed](../bugs/abci/gateway-called-other-bytes-failed.md) | |
 | clients-3 | mended | [a-dropped-transaction-paid](../bugs/evm/a-dropped-transaction-paid.md) | |
-| clients-4 | open | | none |
+| clients-4 | mended | [watches-took-a-pages-connections](../bugs/client/watches-took-a-pages-connections.md) | |
 | clients-5 | mended | [never-of-abci-bytes](../bugs/command/never-of-abci-bytes.md) | |
 | clients-6 | mended | [far-deadline-stopped-readers](../bugs/command/far-deadline-stopped-readers.md) | |
 | clients-7 | mended | [a-dropped-transaction-paid](../bugs/evm/a-dropped-transaction-paid.md) | |
 | clients-8 | mended | [an-exported-token-had-no-decimals](../bugs/evm/an-exported-token-had-no-decimals.md) | |
 | clients-9 | mended | [a-repeat-undid-a-cancellation](../bugs/evm/a-repeat-undid-a-cancellation.md) | |
-| clients-10 | mended | [a-call-read-its-slots-one-by-one](../bugs/evm/a-call-read-its-slots-one-by-one.md) | |
+| clients-10 | mended | [a-call-read-its-slots-one-by-one](../bugs/evm/a-call-read-its-slots-one-by-one.md), [a-list-was-walked-by-guesses](../bugs/evm/a-list-was-walked-by-guesses.md) | |
 | t-core-1 | mended | [a-backfill-called-pruned-what-it-then-fetched](../bugs/history/a-backfill-called-pruned-what-it-then-fetched.md) | |
 | t-ops-1 | mended | [power-for-a-validator-without-its-signer](../bugs/command/power-for-a-validator-without-its-signer.md) | |
 | t-ops-2 | mended | [backup-held-only-a-link](../bugs/node/backup-held-only-a-link.md) | |
@@ -116,6 +116,19 @@ Of 260 IDs, 99 are mended, 24 partly mended, 113 open, and 20 are limits. Some b
 | t-ops-4 | mended | [planned-fail-back-forks](../bugs/consensus/planned-fail-back-forks.md) | |
 | t-ops-5 | mended | [backup-held-only-a-link](../bugs/node/backup-held-only-a-link.md) | |
 | t-ops-6 | mended | [amend-voted-without-a-key](../bugs/command/amend-voted-without-a-key.md) | |
+| t-pay-2 | mended | [an-order-skipped-an-application-in-silence](../bugs/client/an-order-skipped-an-application-in-silence.md) | |
+| t-pay-3 | mended | [a-list-was-walked-by-guesses](../bugs/evm/a-list-was-walked-by-guesses.md) | |
+| t-pay-4 | partly mended | [a-second-gateway-called-a-bundle-rejected](../bugs/evm/a-second-gateway-called-a-bundle-rejected.md) | none |
+| t-pay-5 | open | | none |
+| t-pay-6 | open | | none |
+| t-node-1 | mended | [an-archive-gave-up-past-states-without-a-word](../bugs/kit/an-archive-gave-up-past-states-without-a-word.md) | |
+| t-node-2 | open | [a-dead-application-stopped-all-histories](../bugs/execution/a-dead-application-stopped-all-histories.md) | `TestResultsThatWereGivenUpCutNoOtherApplicationsHistory` |
+| t-node-3 | open | | none |
+| rules-1 | mended | [a-dollar-vetoed-a-release](../bugs/applications/a-dollar-vetoed-a-release.md) | |
+| rules-2 | mended | [a-freeze-outgrew-its-growth](../bugs/kit/a-freeze-outgrew-its-growth.md) | |
+| rules-3 | partly mended | [a-transfer-of-zero-failed-a-transaction](../bugs/evm/a-transfer-of-zero-failed-a-transaction.md) | `TestAFrozenHoldersTransferFailsOnlyItsOwnInnerCall` |
+| rules-4 | open | | none |
+| rules-5 | open | | `TestAnotherIssuerCannotUseUpTheRoomForAFreeze` |
 | K1 | partly mended | [planned-fail-back-forks](../bugs/consensus/planned-fail-back-forks.md) | `TestAQuorumThatFailsBackWithoutAHandOverSignsNothingTwice` |
 | K2 | partly mended | [planned-fail-back-forks](../bugs/consensus/planned-fail-back-forks.md) | none |
 | K3 | partly mended | [planned-fail-back-forks](../bugs/consensus/planned-fail-back-forks.md) | `TestAKeyThatIsAQuorumByItselfAsksItsPeersEvenIfItsMachineHasNeverSigned` |
@@ -154,7 +167,7 @@ Of 260 IDs, 99 are mended, 24 partly mended, 113 open, and 20 are limits. Some b
 | K36 | open | | `TestARootConfirmsNoGuessAtOthersPayments` |
 | K37 | open | | `TestARemovalThatNoValidatorHearsOfEndsTheFeed` |
 | K38 | open | | `TestAMemberIsNotGivenARivalsOpeningBalance` |
-| K39 | partly mended | [a-frozen-holder-left-through-an-instance](../bugs/evm/a-frozen-holder-left-through-an-instance.md) | `TestAnIssuerSeizesTokensInAnInstance` |
+| K39 | partly mended | [a-frozen-holder-left-through-an-instance](../bugs/evm/a-frozen-holder-left-through-an-instance.md), [a-transfer-of-zero-failed-a-transaction](../bugs/evm/a-transfer-of-zero-failed-a-transaction.md), [a-freeze-outgrew-its-growth](../bugs/kit/a-freeze-outgrew-its-growth.md) | `TestAnIssuerSeizesTokensInAnInstance` |
 | K40 | open | | `TestAnApplicationThatMissedAnOrderIsBoundByIt` |
 | K41 | open | | `TestAnApplicationCannotReadItsNodesKeys` |
 | K42 | open | | `TestInitLeavesNoPlainOperatorsKeyOnTheValidator` |
@@ -248,7 +261,7 @@ Of 260 IDs, 99 are mended, 24 partly mended, 113 open, and 20 are limits. Some b
 | K130 | open | | `TestANamedQueryFromBeforeAnUpgradeIsAnswered` |
 | K131 | open | | `TestAnArchiveReadsAnABCIApplicationsPastAfterAnImport` |
 | K132 | open | | `TestAnApplicationThatIsAheadIsReadHoweverSlowlyItsBlockSettles` |
-| K133 | open | | `TestAnApplicationThatSavesEveryBlockIsNotRestarted` |
+| K133 | open | | none |
 | K134 | open | | `TestAStatementProvesItsBalancesBeforeItReadsTheMovements` |
 | K135 | open | | `TestAPayersWaitingBundlesKeepOutNoFileOfOneLeg` |
 | K136 | open | | `TestASlowBundleRunsOnAnIdleChain` |
