@@ -77,6 +77,9 @@ func TestAnInstanceAndItsGatewayRollFromTheLastRelease(t *testing.T) {
 
 	upgrade(n.Nodes[1])
 	restart(program())
+	if found, err := n.Connect().Schema(Patient(t), "bankA", client.ReadOptions{Route: client.Route{Retry: client.Retry{Tries: 10}}}); err != nil || found.Certificate == nil {
+		t.Errorf("before the vote, no node has the charter's schema: %v", err)
+	}
 	n.Amend("application bankA rules 2")
 	Await(t, "the tips", func() bool {
 		return must.Get(evm.Submit(Patient(t), n.Client, SignedBy(Alice, takeTips...))).Outcome.Status == format.Applied

@@ -20,7 +20,10 @@ var App = appkit.App{
 	Room:    func(uint64) uint64 { return room },
 	Frozen:  noteFrozen,
 	Run:     run,
-	Schema:  appkit.Schema{state.Accounts, state.Slots, state.Codes, machine.Heads, machine.Blocks, machine.Runs, machine.Skips, owners, appkit.AssetDecimals(assetDecimals)},
+	Schema: appkit.Schema{
+		state.Accounts, state.Slots, state.Codes, machine.Heads, machine.Blocks, machine.Runs, machine.Skips,
+		appkit.DeclaredSince(2, appkit.Schema{owners, appkit.AssetDecimals(assetDecimals)}),
+	},
 }
 
 var methods = appkit.Methods{"send": send, "tick": tick, "call": call, "eth_signed": call, "deposit": call, "withdraw": call}

@@ -134,21 +134,24 @@ func TestACallOfManySlotsTakesFewRoundTrips(t *testing.T) {
 	})
 }
 
-// A guess of zero never leads to the end of such a list, so a run that guesses burns all its gas.
-func TestACallThatWalksAListGuessesOnlyOnce(t *testing.T) {
+// A guess of zero leads nowhere in a list, and hides an array's entries behind its length.
+func TestACallWhoseReadsDependOnEachOtherRunsSeldomAndStillGuesses(t *testing.T) {
+	const chained, entries = 40, 300
 	inFakeTime(t, func(t *testing.T) {
-		c := startChain(t)
-		runs := must.Get(inView(t.Context(), c.startGateway(vfs.NewCrashableMem()).g, nil, func(v *view) (runs int, _ error) {
+		p, began := startChain(t).startGateway(vfs.NewCrashableMem()), time.Now()
+		runs := must.Get(inView(t.Context(), p.g, nil, func(v *view) (runs int, _ error) {
 			v.withoutGuesses(func() {
 				runs++
-				for i := 0; i < 40 && len(v.guessed) == 0; i++ {
-					v.Account(common.Address{byte(i)})
+				for i := range chained + entries {
+					if v.Account(common.BigToAddress(big.NewInt(int64(i)))); i < chained && len(v.guessed) > 0 {
+						return
+					}
 				}
 			})
 			return runs, nil
 		}))
-		if runs != 2 {
-			t.Errorf("it ran %d times", runs)
+		if trips := time.Since(began) / roundTrip; runs > 5 || trips > 3*chained {
+			t.Errorf("it ran %d times, in %d round trips", runs, trips)
 		}
 	})
 }

@@ -23,9 +23,9 @@ const (
 	maxWorking = 128
 	workTime   = 10 * time.Second
 	keptReads  = 1 << 17
-	// A run of a call waits for maxWaits reads, one after another. It guesses up to maxGuesses more, which are then read together.
-	// If it has guessed fewer than leastGuesses, each read depends on the one before, and the next run waits for all.
-	maxWaits, leastGuesses, maxGuesses = 4, 8, 4096
+	// The first run of a call waits for firstWaits reads, one after another. It guesses up to maxGuesses more, which are then read together.
+	// After a run with fewer than leastGuesses, each read seems to depend on the one before, so the next run waits for three times as many.
+	firstWaits, leastGuesses, maxGuesses = 4, 8, 4096
 )
 
 // A when names a block. Nil is the latest.
@@ -78,7 +78,7 @@ type view struct {
 	head   machine.Head  // that a call sees
 	err    error
 
-	// While a call runs, waits counts its reads that were not cached, and guessed has the keys that it took for absent.
+	// While a call runs, waits is for how many more reads it waits, and guessed has the keys that it took for absent.
 	waits   int
 	guessed map[string]bool
 }
@@ -146,7 +146,7 @@ func read[K, R any](v *view, table *appkit.Table[K, R], key K, keep bool) (recor
 		return record
 	}
 	if !cached && keep && v.guessed != nil {
-		if v.waits++; v.waits > maxWaits {
+		if v.waits--; v.waits < 0 {
 			if len(v.guessed) < maxGuesses {
 				v.guessed[k.key] = true
 			}
@@ -172,14 +172,12 @@ func read[K, R any](v *view, table *appkit.Table[K, R], key K, keep bool) (recor
 // call that reads many slots takes few round trips, unless each depends on the one before.
 func (v *view) withoutGuesses(run func()) {
 	defer func() { v.guessed = nil }()
-	for v.err == nil {
-		v.waits, v.guessed = 0, map[string]bool{}
+	for waits := firstWaits; v.err == nil; {
+		v.waits, v.guessed = waits, map[string]bool{}
 		if run(); len(v.guessed) == 0 || v.err != nil {
 			return
 		} else if len(v.guessed) < leastGuesses {
-			v.guessed = nil
-			run()
-			return
+			waits *= 3
 		}
 		var keys [][]byte
 		for key := range v.guessed {
