@@ -84,7 +84,11 @@ var fetching = historian{serve: func(context.Context, *apiv1.GetHistoryRequest, 
 }}
 
 // hidingAll says that it keeps every height, and shows no entry.
-var hidingAll = lie(func(r *apiv1.GetHistoryResponse) { r.Entries = nil })
+var hidingAll = lie(func(r *apiv1.GetHistoryResponse) {
+	if r.Entries = nil; !r.Done {
+		r.Done, r.Next = true, "1"
+	}
+})
 
 // withArchive returns the URLs of the validators, and then of a node that keeps all.
 func (n *network) withArchive(archive string) (endpoints []client.Endpoint, urls []string) {
@@ -231,4 +235,29 @@ func TestALiarCannotPassOffAnOldRejectionAsTheNewest(t *testing.T) {
 	if fate := must.Get(n.client().Payment(t.Context(), payer, "k", deadline, client.ReadOptions{Route: fromFirst})); fate.State != client.NotPaid || fate.Entry.Height != n.Height() {
 		t.Errorf("got %+v", fate)
 	}
+}
+
+func TestOneOfSeveralNodesUnderOtherURLsCannotCallAPaymentUnpaid(t *testing.T) {
+	t.Parallel()
+	n := withKeys(t)
+	deadline := n.in(time.Second)
+	n.order(apitest.Plan{}, "paid", deadline, sink)
+	n.pass(3)
+	honest := keepingFrom(n.Height())
+	honest.NodeServiceClient = n.nodes[1].Service
+	_, liar := serveLiar(t, n.nodes[0].Service, hidingAll)
+	_, other := serveLiar(t, honest, func(proto.Message) {})
+	wantUnknown := func(urls ...string) {
+		var endpoints []client.Endpoint
+		for _, url := range urls {
+			endpoints = append(endpoints, client.Endpoint{URL: url})
+		}
+		if fate := must.Get(n.clientOf(endpoints...).Payment(t.Context(), payer, "paid", deadline, client.ReadOptions{})); fate.State != client.PaymentUnknown {
+			t.Errorf("%d endpoints say %+v", len(urls), fate)
+		}
+		ts.Concludes(t, `^"unknown"$`, n.Genesis, 0, ts.Question{"payment", payer[:], "paid", deadline.UnixMilli(), urls})
+	}
+	wantUnknown(liar) // It admits that the key is used.
+	n.pass(12 * 60)
+	wantUnknown(liar, other)
 }

@@ -222,8 +222,12 @@ func (c *Client) payment(ctx context.Context, use sought, deadline time.Time, o 
 		fate.State, fate.Waits = NotPaid, false
 		return fate, nil
 	}
-	if ground >= namedArchive && standing.settled {
-		fate.UnpaidSince = c.confirmedSince(found.depths, namedArchive)
+	least := namedArchive
+	if standing.used && fate.Entry == nil { // An archive that had every height would show what has used it.
+		least = overAThird
+	}
+	if ground >= least && standing.settled {
+		fate.UnpaidSince = c.confirmedSince(found.depths, least)
 	}
 	fate.Fresh = !standing.used && standing.settled && fate.Entry == nil && c.confirmedSince(found.depths, allEndpoints) == 1
 	switch {

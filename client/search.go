@@ -78,6 +78,7 @@ func (c *Client) findUse(ctx context.Context, s sought, o ReadOptions) (found se
 		found.depths = append(found.depths, depth{r.endpoint, r.result.Oldest})
 		return c.hearingFrom(found.depths, 1).persistence()
 	})
+	c.levelArchives(found.depths)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch found.other = t.other; {
@@ -89,6 +90,21 @@ func (c *Client) findUse(ctx context.Context, s sought, o ReadOptions) (found se
 		return found, nil
 	}
 	return found, cmp.Or(barred, err, gaveUp)
+}
+
+// levelArchives lets no named archive reach further back than any other. They may be validators under other URLs, of which one lies.
+func (c *Client) levelArchives(ds depths) {
+	var shallowest format.Height
+	for _, d := range ds {
+		if c.isArchive(d.endpoint) {
+			shallowest = max(shallowest, d.since)
+		}
+	}
+	for i, d := range ds {
+		if c.isArchive(d.endpoint) {
+			ds[i].since = shallowest
+		}
+	}
 }
 
 // searchEndpoint returns the page that has a wanted entry, or else the last.

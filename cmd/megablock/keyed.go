@@ -151,7 +151,7 @@ func (s *session) judgePayment(ctx context.Context, fate *client.PaymentFate, ow
 	case fate.State == client.NotPaid && own != nil && s.hasOwnBytes(own.Legs):
 		v.Advice = errOwnBytes.Error()
 	case fate.State == client.NotPaid:
-		status, v.Advice = exitFailure, "over a third of the power says that it never ran, and its deadline has passed: pay anew with another key"
+		status, v.Advice = exitFailure, "an archive that you have named, or over a third of the power, says that it never ran, and its deadline has passed: pay anew with another key"
 	case fate.Waits:
 		v.Advice = "it is ordered, and waits for its application: ask again"
 	case fate.State == client.PaymentOpen:

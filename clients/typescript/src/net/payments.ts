@@ -73,7 +73,7 @@ export async function findPayment(
   if (!agreed) return othersPayment((await findUse(chain, subject, { wanted }, signal).catch(unlessOutOfScope)) ?? {}, deadline, chain.verifier.time);
   const { gist: { used, settled, closed, recent }, basis } = agreed;
   // A key that is free before its deadline has not paid with that deadline, so the state is known without any history.
-  const { entry, other, since } = await findUse(chain, subject, { wanted, hurried: !file && !used && settled && !closed }, signal);
+  const { entry, other, since } = await findUse(chain, subject, { wanted, isUsed: used, hurried: !file && !used && settled && !closed }, signal);
   if (entry) return { state: "paid", entry, used, waits: !settled };
   if (other && excludes(other.transaction, deadline)) return { state: "not paid", entry: other, used, waits: false };
   if (!settled) return { state: "open", entry: other, used, waits: true };

@@ -51,6 +51,8 @@ export interface Sought {
    * then never fails, ends once no node has got further for some seconds, and hardly waits for the last third of the power.
    */
   hurried?: boolean;
+  /** The network remembers the key. An archive that had every height would show what has used it. */
+  isUsed?: boolean;
 }
 
 export interface Search {
@@ -62,7 +64,7 @@ export interface Search {
 }
 
 /** Asks all nodes for a subject's wanted entry. Without one it rejects unless enough have answered for their word to count. */
-export function findUse(chain: Chain, subject: Subject, { wanted = () => true, hurried }: Sought, signal: AbortSignal): Promise<Search> {
+export function findUse(chain: Chain, subject: Subject, { wanted = () => true, hurried, isUsed }: Sought, signal: AbortSignal): Promise<Search> {
   const [{ router }, began] = [chain, performance.now()];
   const [depths, open, failures] = [new Depths(router), new Set(router.nodes), new Map<Node, unknown>()];
   let [other, cause, over]: [Entry | undefined, unknown, boolean] = [undefined, undefined, false];
@@ -74,7 +76,10 @@ export function findUse(chain: Chain, subject: Subject, { wanted = () => true, h
   };
   return new Promise<Search>((resolve, reject) => {
     const end = () => {
-      if (hurried || depths.confirmedSince("endpoints")) return resolve({ other, since: depths.confirmedSince("archive") });
+      // No named archive reaches further back than any other. They may be validators under other URLs, of which one lies.
+      const archives = [...depths].filter(([node]) => router.isArchive(node));
+      for (const [node] of archives) depths.set(node, Math.max(...archives.map(([, since]) => since)));
+      if (hurried || depths.confirmedSince("endpoints")) return resolve({ other, since: depths.confirmedSince(isUsed && !other ? "third" : "archive") });
       const barred = [...failures.values()].filter(isOutOfScope).map((refusal) => router.confirmed(refusal, failures)).find(Boolean);
       reject(barred ?? new Unanswered(`too few nodes have searched the history: ${String(cause)}`, { cause }));
     };
