@@ -1,6 +1,6 @@
 # A review of the tests that changed after 4d36357a
 
-A model that wrote none of the changes read what they did to existing tests, fixtures, harnesses, models and documents, up to 07b98a36. It ran only the tests that it changed itself.
+A model that wrote none of the changes read what they did to existing tests, fixtures, harnesses, models and documents, up to 45daf642. It ran only the tests that it changed itself.
 
 No workload, seed or time limit has changed, and no existing test has gained a mark of a known bug. The applications' scripts had stopped checking some results of rules 3 and 4, which networks still run and replay. Those checks are back, and pass.
 
@@ -32,6 +32,7 @@ No workload, seed or time limit has changed, and no existing test has gained a m
 | `TestKeysOfEveryKindSendAndSealAndNoByteCanChange`, `TestAPasskeySignsOnlyForAVerifiedUser` | They cover bound passkeys too. | Stricter |
 | `TestAPasskeyPaysAndSealsInABrowser` | Its steps are in a function. | The same demand, now of a bound passkey |
 | `TestTheCommandEncodesASolidityFunction`, `TestAReviewOfAnInstallAsksForItsSchema`, `TestAnOperatorWhoAsksToSendNothingCastsNoVote` | More cases | Stricter |
+| `TestACallThatWalksAListGuessesOnlyOnce`, itself added after 4d36357a | `TestACallWhoseReadsDependOnEachOtherRunsSeldomAndStillGuesses` replaces it, since a call now guesses again. | **Looser in one way:** it allows 5 runs in place of exactly 2. It also has 300 more reads, and a new bound on round trips. |
 | `TestAGatewayNeedsOnlyItsInstanceInItsScope`, `TestWhatABatchHasKeptSurvivesAPowerLossAfterItsAnswer`, `TestAValidatorVotesUntilItHasAnOperator`, `TestASilentApplicationKeepsNoOtherFromItsRules`, `TestARestartAfterAFailedSyncReleasesNoSignatureThatIsOnlyInTheCache` | Only their set-up | The same |
 
 ## Fixtures, harnesses and models
