@@ -1,7 +1,7 @@
 # What stays open of the bugs that were found at 4d36357a
 
 Models found these bugs by testing and reading, and a model compiled this table from the journal and the marked tests. [The known issues](../../docs/known-issues.md) describe those that stay, without the IDs.
-Of 273 IDs, 104 are mended, 27 partly mended, 118 open, and 20 are limits. Some bugs have two IDs.
+Of 274 IDs, 108 are mended, 28 partly mended and 114 open. Another 22 are limits, and two did not show. Some bugs have two IDs.
 "Mended" is the word of its journal entry, and may need format 5 or an application's new rules. A marked test is expected to fail. The K numbers are not those of earlier entries.
 
 | ID | State | Journal | Marked test |
@@ -119,15 +119,16 @@ Of 273 IDs, 104 are mended, 27 partly mended, 118 open, and 20 are limits. Some 
 | t-pay-2 | mended | [an-order-skipped-an-application-in-silence](../bugs/client/an-order-skipped-an-application-in-silence.md) | |
 | t-pay-3 | mended | [a-list-was-walked-by-guesses](../bugs/evm/a-list-was-walked-by-guesses.md) | |
 | t-pay-4 | partly mended | [a-second-gateway-called-a-bundle-rejected](../bugs/evm/a-second-gateway-called-a-bundle-rejected.md) | none |
-| t-pay-5 | open | | none |
-| t-pay-6 | open | | none |
+| t-pay-5 | partly mended | [a-liar-spoke-for-pruned-heights](../bugs/client/a-liar-spoke-for-pruned-heights.md) | none |
+| t-pay-6 | mended | [following-several-accounts-from-0](../bugs/command/following-several-accounts-from-0.md) | |
+| t-pay-7 | mended | [a-list-was-walked-by-guesses](../bugs/evm/a-list-was-walked-by-guesses.md) | |
 | t-node-1 | mended | [an-archive-gave-up-past-states-without-a-word](../bugs/kit/an-archive-gave-up-past-states-without-a-word.md) | |
 | t-node-2 | open | [a-dead-application-stopped-all-histories](../bugs/execution/a-dead-application-stopped-all-histories.md) | `TestResultsThatWereGivenUpCutNoOtherApplicationsHistory` |
 | t-node-3 | open | | none |
 | rules-1 | mended | [a-dollar-vetoed-a-release](../bugs/applications/a-dollar-vetoed-a-release.md) | |
 | rules-2 | mended | [a-freeze-outgrew-its-growth](../bugs/kit/a-freeze-outgrew-its-growth.md) | |
 | rules-3 | partly mended | [a-transfer-of-zero-failed-a-transaction](../bugs/evm/a-transfer-of-zero-failed-a-transaction.md) | `TestAFrozenHoldersTransferFailsOnlyItsOwnInnerCall` |
-| rules-4 | open | | none |
+| rules-4 | mended | [the-upgrade-changed-an-instances-schema](../bugs/evm/the-upgrade-changed-an-instances-schema.md) | |
 | rules-5 | open | | `TestAnotherIssuerCannotUseUpTheRoomForAFreeze` |
 | K1 | partly mended | [planned-fail-back-forks](../bugs/consensus/planned-fail-back-forks.md) | `TestAQuorumThatFailsBackWithoutAHandOverSignsNothingTwice` |
 | K2 | partly mended | [planned-fail-back-forks](../bugs/consensus/planned-fail-back-forks.md) | none |
