@@ -127,10 +127,10 @@ func TestTheOperatorsHandbook(t *testing.T) {
 	t.Log("a machine is lost, and replaced from its backup")
 	lost := machines[0]
 	keys, volume := filepath.Join(lost.home, "keys"), filepath.Join(t.TempDir(), "keys")
-	lost.service.Stop()
 	Check(t, errors.Join(os.Rename(keys, volume), os.Symlink(volume, keys)))          // as if they lay on another volume
 	Check(t, os.WriteFile(filepath.Join(lost.home, "MOUNT"), []byte("/data"), 0o600)) // which keeps an archive from starting without its disk
 	lost.run(h.block("tar -c"))
+	lost.service.Stop()
 	Check(t, errors.Join(os.RemoveAll(lost.home), os.RemoveAll(volume), os.Mkdir(lost.home, 0o700)))
 	lost.run(h.block("tar -x"))
 	WantText(t, ReadFile(t, filepath.Join(lost.home, "MOUNT")), "/data")
