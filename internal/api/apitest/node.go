@@ -175,7 +175,8 @@ type executor struct{ *Node }
 func (x executor) Height() format.Height { return x.chain.Height() }
 
 func (x executor) Describe(ctx context.Context, part format.Part) ([]byte, error) {
-	if err := x.health.Load().Application; err != nil || x.chain.Genesis.Applications[part].Name != Notes {
+	founded := x.chain.Genesis.Applications
+	if err := x.health.Load().Application; err != nil || int(part) >= len(founded) || founded[part].Name != Notes {
 		return nil, err
 	}
 	return x.chain.host.Describe(ctx, 1)

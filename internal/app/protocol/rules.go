@@ -1,6 +1,21 @@
 package protocol
 
-import "fmt"
+import (
+	"fmt"
+
+	"tidewater.example/megablock/genesis"
+)
+
+// AdapterRelease is the [Info.Release] of the ABCI adapter. That of 4d36357a, which skips [ExecuteRequest.Format], gives earlierAdapter.
+const AdapterRelease, earlierAdapter = "ABCI 2.0, format 5", "ABCI 2.0"
+
+// NewestFormat returns the last charter format under which the program comes to the network's results.
+func (i Info) NewestFormat() uint64 {
+	if i.Release == earlierAdapter {
+		return genesis.Format4
+	}
+	return genesis.NewestFormat
+}
 
 // CheckRules fails with [ErrUnavailable] if some rules are newer than the program's.
 func (i Info) CheckRules(rules uint64) error {
