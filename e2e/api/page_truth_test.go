@@ -49,7 +49,7 @@ func TestThePageCallsOnlyWhatItHasProvenVerified(t *testing.T) {
 
 	t.Log("a transaction that waits for its application")
 	pid := AwaitPID(t, v.Home.ApplicationPIDFile("exchange"))
-	Check(t, syscall.Kill(pid, syscall.SIGSTOP))
+	Pause(t, pid)
 	waiting := must.Get(n.Client.Sign(SignedBy(Alice, client.Leg("exchange", "nothing"))))
 	sent := Begin(n.Client, client.Submission{Sign: func() (*format.Tx, error) { return waiting, nil }})
 	p.search(waiting.ID.String())

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -133,6 +134,18 @@ func Alive(pid int) bool {
 		return !bytes.Contains(stat, []byte(") Z "))
 	}
 	return syscall.Kill(pid, 0) == nil
+}
+
+// Pause stops a process, and returns once none of its threads runs. On a busy machine, they go on for a while after the signal.
+func Pause(t *testing.T, pid int) {
+	Check(t, syscall.Kill(pid, syscall.SIGSTOP))
+	Await(t, "a process to stop", func() bool {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+		return !slices.ContainsFunc(threads, func(path string) bool {
+			stat, err := os.ReadFile(path)
+			return err == nil && !bytes.Contains(stat, []byte(") T "))
+		})
+	})
 }
 
 func HasRaceDetector() bool {

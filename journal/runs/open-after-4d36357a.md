@@ -124,7 +124,7 @@ Of 274 IDs, 108 are mended, 28 partly mended and 114 open. Another 22 are limits
 | t-pay-7 | mended | [a-list-was-walked-by-guesses](../bugs/evm/a-list-was-walked-by-guesses.md) | |
 | t-node-1 | mended | [an-archive-gave-up-past-states-without-a-word](../bugs/kit/an-archive-gave-up-past-states-without-a-word.md) | |
 | t-node-2 | open | [a-dead-application-stopped-all-histories](../bugs/execution/a-dead-application-stopped-all-histories.md) | `TestResultsThatWereGivenUpCutNoOtherApplicationsHistory` |
-| t-node-3 | open | | none |
+| t-node-3 | mended | [an-earlier-adapter-ignored-format-5](../bugs/abci/an-earlier-adapter-ignored-format-5.md) | |
 | rules-1 | mended | [a-dollar-vetoed-a-release](../bugs/applications/a-dollar-vetoed-a-release.md) | |
 | rules-2 | mended | [a-freeze-outgrew-its-growth](../bugs/kit/a-freeze-outgrew-its-growth.md) | |
 | rules-3 | partly mended | [a-transfer-of-zero-failed-a-transaction](../bugs/evm/a-transfer-of-zero-failed-a-transaction.md) | `TestAFrozenHoldersTransferFailsOnlyItsOwnInnerCall` |
