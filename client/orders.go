@@ -19,31 +19,50 @@ import (
 // It also returns the applications that take part in bundles and cannot heed, or do not answer within ten seconds.
 // The orders do not bind those, so send them again later. If one rejects the bundle, drop its leg.
 func (c *Client) Heeded(ctx context.Context, o ReadOptions, orders ...format.Leg) (bundles [][]format.Leg, unbound []string, _ error) {
+	plan, err := c.PlanOrders(ctx, o, orders...)
+	return plan.Bundles, plan.Unbound, err
+}
+
+// An OrderPlan is what [Client.Heeded] returns, and which applications to ask again.
+type OrderPlan struct {
+	Bundles [][]format.Leg
+	Unbound []string
+	// Silent are those of the unbound that gave no answer. The others are suspended, or have no method heed.
+	Silent []string
+}
+
+// PlanOrders is [Client.Heeded] for a caller that must know why an application is unbound.
+func (c *Client) PlanOrders(ctx context.Context, o ReadOptions, orders ...format.Leg) (plan OrderPlan, _ error) {
 	if len(orders) == 0 || len(orders) > format.MaxObligations || slices.ContainsFunc(orders, func(l format.Leg) bool { return l.App != orders[0].App }) {
-		return nil, nil, fmt.Errorf("give 1 to %d orders, all for the application that issues the asset", format.MaxObligations)
+		return plan, fmt.Errorf("give 1 to %d orders, all for the application that issues the asset", format.MaxObligations)
 	}
 	terms, err := c.Terms(ctx, o)
 	if err != nil {
-		return nil, nil, err
+		return plan, err
 	}
 	if _, err := c.heeds(ctx, orders[0].App, o); err != nil { // So the others are not taken for dead while all is slow.
-		return nil, nil, fmt.Errorf("ask %s: %w", orders[0].App, err)
+		return plan, fmt.Errorf("ask %s: %w", orders[0].App, err)
 	}
 	apps := slices.DeleteFunc(slices.Clone(terms.InForce.Applications), func(app genesis.Tenant) bool { return app.Name == orders[0].App || app.SinglesOnly })
 	patient, cancel := context.WithTimeout(ctx, heedPatience)
 	defer cancel()
-	heeds := make([]bool, len(apps))
+	heeds, failures := make([]bool, len(apps)), make([]error, len(apps))
 	var asking sync.WaitGroup
 	for i, app := range apps {
 		if !app.Suspended { // One that is suspended or does not answer would fail the whole bundle.
-			asking.Go(func() { heeds[i], _ = c.heeds(patient, app.Name, o) })
+			asking.Go(func() { heeds[i], failures[i] = c.heeds(patient, app.Name, o) })
 		}
 	}
 	if asking.Wait(); ctx.Err() != nil {
-		return nil, nil, fmt.Errorf("ask the applications: %w", ended(ctx))
+		return plan, fmt.Errorf("ask the applications: %w", ended(ctx))
 	}
-	bundles, unbound = bundlesOf(orders, apps, heeds)
-	return bundles, unbound, nil
+	for i, err := range failures {
+		if err != nil {
+			plan.Silent = append(plan.Silent, apps[i].Name)
+		}
+	}
+	plan.Bundles, plan.Unbound = bundlesOf(orders, apps, heeds)
+	return plan, nil
 }
 
 // bundlesOf gives each application its bundle by its place in the charter, whether or not the others heed.

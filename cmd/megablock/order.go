@@ -23,7 +23,8 @@ func (c *cli) orderCommand() *cobra.Command {
 		Long: `It sends a bundle in which every application takes the orders, so they hold everywhere from one height on.
 The ledger's orders are freeze, unfreeze, allow and disallow, with an asset and an account, and
 pause, resume, restrict and unrestrict, with an asset. Only allowed accounts can move an asset that is restricted.
-Repeating an order does no harm, and brings it to applications that were added, upgraded or down.`,
+Repeating an order does no harm, and brings it to applications that were added, upgraded or down.
+It goes on without an application that gives no answer, and then exits with 3, unless --without names that.`,
 		Example: `  megablock order --from alice ledger freeze USD @bob
   megablock order --from alice ledger allow JPY @bob, ledger restrict JPY`,
 		Args:              cobra.MinimumNArgs(1),
@@ -36,10 +37,11 @@ Repeating an order does no harm, and brings it to applications that were added, 
 		if len(feeds) > 0 || slices.ContainsFunc(actors, func(actor string) bool { return actor != "" }) {
 			return nil, errors.New("an order acts for --from, and takes no value of another leg")
 		}
-		bundles, unbound, err := s.Heeded(ctx, client.ReadOptions{}, orders...)
+		plan, err := s.PlanOrders(ctx, client.ReadOptions{}, orders...)
 		if err != nil {
 			return nil, err
 		}
+		bundles, unbound := plan.Bundles, plan.Unbound
 		if len(bundles) == 1 {
 			part = max(part, 1)
 		}
@@ -57,10 +59,15 @@ Repeating an order does no harm, and brings it to applications that were added, 
 			}
 			legs = slices.DeleteFunc(slices.Clone(legs), heeds)
 		}
-		return c.deliver(ctx, s, flags, legs)
+		result, err := c.deliver(ctx, s, flags, legs)
+		if silent := slices.DeleteFunc(plan.Silent, func(name string) bool { return slices.Contains(without, name) }); err == nil && len(silent) > 0 {
+			err = withStatus(exitUnknown, fmt.Errorf("the orders are incomplete, since they leave out what gave no answer: %s\n"+
+				"Give them again, with a new idempotency key or reference if they had one. To do without an application, name it with --without", strings.Join(silent, ", ")))
+		}
+		return result, err
 	})
 	flags.register(c, cmd)
 	cmd.Flags().IntVar(&part, "part", 0, "which bundle to send, by its `number`, if the network has too many applications for one")
-	cmd.Flags().StringSliceVar(&without, "without", nil, "leave out an `application` that rejects the orders, which they then do not bind")
+	cmd.Flags().StringSliceVar(&without, "without", nil, "leave out an `application` that rejects the orders or gives no answer, which they then do not bind")
 	return cmd
 }
