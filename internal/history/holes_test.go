@@ -609,8 +609,8 @@ func TestAHoleThatIsCutAmidAReadIsNoFault(t *testing.T) {
 	const down = format.Part(1)
 	// outage returns a store that has a gap, and is due to cut a hole above it.
 	outage := func(t *testing.T, disk vfs.FS) *fixture {
-		g := historytest.Genesis(4, 2, window)
-		chain, f := historytest.NewChain(g), openWithFiles(t, g, disk, Retention{Bytes: 1}, 4<<10)
+		g, retention := historytest.Genesis(4, 2, window), Retention{Bytes: 1}
+		chain, f := historytest.NewChain(g), open(t, g, disk, retention)
 		var heights []*historytest.Height
 		for chain.Height() < 300 {
 			heights = append(heights, chain.Next([]*format.Tx{chain.Tx(chain.Height()+window, 0)}, down))
@@ -619,6 +619,11 @@ func TestAHoleThatIsCutAmidAReadIsNoFault(t *testing.T) {
 				f.check(f.Install(f.stage(heights)))
 			case height <= 25 || height > 100:
 				f.add(heights[height-1])
+			}
+			// A restart ends a file of the batch log. So does filling it, but in the background, at any later time.
+			if chain.Height() == 200 {
+				f.close()
+				f = open(t, g, disk, retention)
 			}
 		}
 		f.Retain(chain.Height(), 0)
