@@ -164,21 +164,57 @@ func TestAnOldMachineEndsNoRecovery(t *testing.T) {
 	wipeBesideAnOldMachine(t, func(a *arena, s *seat) { check(a.t, signer.Recover(s.fs, "signer", nil)) }, "the machine that has the keys of")
 }
 
+// The others may decide the last height before one validator has ended its recovery. That one then recovers at the next, where it needs the new key's vote.
 func TestABlackoutAtTheLastHeightOfAKeyThatIsReplacedInPlaceNeedsNoOperator(t *testing.T) {
 	const renewed = 1
-	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
-		a.announceKeys(renewed)
-		a.seats[renewed].waitingKey = func() (format.Address, bool) { return format.AddressOf(certificatetest.Key(nextKeys)), true }
-		release := a.holdLastHeight()
-		a.start(0, 1, 2, 3)
-		must.Get(a.seats[0].Await(t.Context(), keyChange-2))
-		time.Sleep(time.Second)
-		a.stop(0, 1, 2, 3)
-		release()
-		if a.reboot(0, 1, 2, 3); !a.advancesWithin(witnessPatience) {
-			t.Error(a.seats[0].Status().Reason)
-		}
-	})
+	for name, late := range map[string]int{"all recover together": nobody, "another is late": 2, "the renewed one is late": renewed} {
+		t.Run(name, func(t *testing.T) {
+			inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+				a.announceKeys(renewed)
+				s, release := a.seats[renewed], a.holdLastHeight()
+				s.waitingKey = func() (format.Address, bool) { return format.AddressOf(certificatetest.Key(nextKeys)), true }
+				a.start(0, 1, 2, 3)
+				must.Get(a.seats[0].Await(t.Context(), keyChange-2))
+				time.Sleep(time.Second)
+				a.stop(0, 1, 2, 3)
+				release()
+				a.setOverhear(func(_ mesh.Topic, from int, _ []byte) {
+					if from == late { // From its opening on, it answers but cannot ask.
+						a.seats[late].plug.frozen.Store(true)
+					}
+				})
+				a.reboot(0, 1, 2, 3)
+				deadline := time.Now().Add(witnessPatience)
+				reach := func(i int, height format.Height) {
+					if !a.within(time.Until(deadline), func() bool { return a.seats[i].Newest() >= height }) {
+						t.Fatalf("validator %d has not decided height %d: %s", i, height, a.seats[i].Status().Reason)
+					}
+				}
+				reach(0, keyChange-1)
+				a.setOverhear(nil)
+				for _, each := range a.seats {
+					each.plug.frozen.Store(false)
+				}
+				// A node that had no time to take up its new keys opens its engine again with them.
+				reach(renewed, keyChange-1)
+				a.stop(renewed)
+				s.keys, s.waitingKey, s.continues = nextKeys, nil, s.Continuity()
+				a.start(renewed)
+				reach(0, keyChange+1)
+				for i, each := range a.seats {
+					if !a.within(time.Until(deadline), func() bool { return each.Status().LastSigned > keyChange }) {
+						t.Errorf("validator %d does not vote: %s", i, each.Status().Reason)
+					}
+				}
+				if late != nobody && a.seats[late].voter.signer.Record().Abstain < keyChange-1 {
+					t.Error("the script has failed: the late one has recovered with the others")
+				}
+				if twice := a.signedTwice(); len(twice) > 0 {
+					t.Errorf("a key has signed twice: %v", twice)
+				}
+			})
+		})
+	}
 }
 
 func TestADeadFollowerHaltsNoChainWhoseValidatorsAllRun(t *testing.T) {
