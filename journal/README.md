@@ -10,7 +10,7 @@ are of its time, and if its mechanism has been replaced, its first lines say so.
 | bugs/ | How a bug showed, who found it, its cause, the fix with its cost, and its test. The open ones are in the [known issues](../docs/known-issues.md). |
 
 Bugs are sorted by area: [consensus](bugs/consensus), [lanes](bugs/lanes), [execution](bugs/execution), [history](bugs/history), [api](bugs/api),
-[client](bugs/client), [command](bugs/command), [node](bugs/node), [abci](bugs/abci), [kit](bugs/kit) and [tests](bugs/tests).
+[client](bugs/client), [command](bugs/command), [node](bugs/node), [abci](bugs/abci), [kit](bugs/kit), [applications](bugs/applications), [evm](bugs/evm) and [tests](bugs/tests).
 
 Begin an entry with `# Title`. `journal/index` then writes each folder's index from the titles.
 

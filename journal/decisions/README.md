@@ -48,6 +48,7 @@
 - [followers-of-chosen-applications](followers-of-chosen-applications.md): Followers of chosen applications
 - [format-3](format-3.md): Charter format 3
 - [format-4](format-4.md): Charter format 4: additions, and a head with named parts
+- [format-5](format-5.md): Format 5, and the first upgrade beside the release before
 - [gate](gate.md): A gate that runs each test once
 - [generator](generator.md): A generator that is not the limit
 - [grants](grants.md): Grants: a signer's guard for votes that are made ahead
@@ -154,3 +155,4 @@
 - [vector-verifier](vector-verifier.md): Checking signatures in eight lanes
 - [wants-and-inventories](wants-and-inventories.md): One list of wants, and inventories that say whom to ask
 - [watch](watch.md): Watching many accounts
+- [whom-to-believe](whom-to-believe.md): Whom to believe is decided once

@@ -21,6 +21,7 @@
 - [changed-tests-after-ee4f8228](changed-tests-after-ee4f8228.md): The tests that changed after ee4f8228
 - [changed-tests](changed-tests.md): A second reading of every test that changed after be37683
 - [clients-and-books-scripts](clients-and-books-scripts.md): The scripts of the clients' and the books' finds, before and after
+- [cost-of-fixes-after-4d36357a](cost-of-fixes-after-4d36357a.md): What the fixes after 4d36357a cost
 - [cost-of-the-fixes-after-5083a1bd](cost-of-the-fixes-after-5083a1bd.md): What the fixes after 5083a1bd cost in speed
 - [eight-cores](eight-cores.md): 100 validators of eight cores
 - [every-file-of-a-home](every-file-of-a-home.md): Every file of a home, and every disk in turn
@@ -37,12 +38,14 @@
 - [losing-a-receipt](losing-a-receipt.md): Trying to lose a receipt, with real processes
 - [national-on-one-machine](national-on-one-machine.md): national.json on one machine
 - [one-machine](one-machine.md): One machine, after terms and holdings
+- [open-after-4d36357a](open-after-4d36357a.md): What stays open of the bugs that were found at 4d36357a
 - [other-systems](other-systems.md): Megablock beside Fabric-X and Cosmos at be37683
 - [overload-and-one-gateway](overload-and-one-gateway.md): Overload, the highest rate and one gateway, on a quiet machine
 - [payments](payments.md): Payments at the full rate
 - [peak-signers-and-first-version](peak-signers-and-first-version.md): The peak of one machine, remote signers, and the first version
 - [quarter-million](quarter-million.md): A quarter of a million a second on 100 machines
 - [returns-on-hundred-machines](returns-on-hundred-machines.md): Where a returning validator's time went, on 100 machines
+- [review-of-changed-tests-after-4d36357a](review-of-changed-tests-after-4d36357a.md): A review of the tests that changed after 4d36357a
 - [review-of-tests-for-grants-and-short-heights](review-of-tests-for-grants-and-short-heights.md): A review of the tests that changed with grants and heights of 50 ms
 - [review-of-tests-for-heights-in-flight](review-of-tests-for-heights-in-flight.md): A review of the tests that changed with the heights in flight
 - [review-of-the-whole-change-after-ee4f8228](review-of-the-whole-change-after-ee4f8228.md): A review of the whole change after ee4f8228

@@ -175,7 +175,7 @@ Of 274 IDs, 108 are mended, 28 partly mended and 114 open. Another 22 are limits
 | K43 | mended | [anyone-set-an-oracles-price](../bugs/applications/anyone-set-an-oracles-price.md) | |
 | K44 | open | | `TestTheOperatorCannotEmptyTheLendingMarkets` |
 | K45 | partly mended | [the-actor-kept-money](../bugs/evm/the-actor-kept-money.md) | none |
-| K46 | open | | none; `workloads/onset.json` |
+| K46, with stall-1 and stall-2 | open | | none; `workloads/onset.json` |
 | K47 | mended | [a-handlers-panic-was-swallowed](../bugs/api/a-handlers-panic-was-swallowed.md) | |
 | K48 | mended | [machine-that-gave-way-stayed-silent](../bugs/consensus/machine-that-gave-way-stayed-silent.md) | |
 | K49 | did not show | [machine-that-gave-way-stayed-silent](../bugs/consensus/machine-that-gave-way-stayed-silent.md) | |

@@ -2,6 +2,7 @@
 
 <!-- Generated by journal/index. -->
 
+- [a-copy-outlived-its-timeout-and-rejection](a-copy-outlived-its-timeout-and-rejection.md): A stranger applied a Cosmos transaction after its timeout and its rejection
 - [abci-abandoned-queries](abci-abandoned-queries.md): Abandoned queries filled an ABCI application's memory
 - [abci-archive-forgot](abci-archive-forgot.md): An archive forgot an ABCI application's past after 4,096 blocks
 - [abci-archive-lost-its-past](abci-archive-lost-its-past.md): An archive deleted an ABCI application's past when it took a snapshot
@@ -28,10 +29,12 @@
 - [abci-state-from-an-image](abci-state-from-an-image.md): An ABCI application whose files came from a container's image stopped for good at its next restart
 - [abci-state-without-a-bound](abci-state-without-a-bound.md): An ABCI application's state has no bound
 - [abci-wrong-past](abci-wrong-past.md): The past of a Cosmos SDK chain was answered wrongly
+- [an-earlier-adapter-ignored-format-5](an-earlier-adapter-ignored-format-5.md): An adapter of 4d36357a ignored format 5, and one transaction stopped the chain
 - [backlog-across-an-upgrade](backlog-across-an-upgrade.md): After an upgrade under load, a slow copy of an ABCI application dissented for good
 - [config-slip-was-taken](config-slip-was-taken.md): A slip in an application's config was taken, and could never be corrected
 - [events-made-a-reply-too-large](events-made-a-reply-too-large.md): A block's events could keep an ABCI application down
 - [follower-took-a-snapshot-on-one-word](follower-took-a-snapshot-on-one-word.md): A follower took an ABCI snapshot on one validator's word
+- [gateway-called-other-bytes-failed](gateway-called-other-bytes-failed.md): After a restart, `comet-rpc` called an applied transaction failed
 - [gateway-code-zero](gateway-code-zero.md): `broadcast_tx_sync` gave code 0 for a rejection
 - [gateway-confirmed-a-repeat](gateway-confirmed-a-repeat.md): `comet-rpc` confirmed a write that it never sent
 - [gateway-dated-a-rejection](gateway-dated-a-rejection.md): `comet-rpc` dated a rejected query at a height where it was untrue

@@ -4,19 +4,26 @@
 
 - [a-liar-made-status-succeed](a-liar-made-status-succeed.md): One liar could make megablock status succeed during an outage
 - [a-node-drew-on-the-terminal](a-node-drew-on-the-terminal.md): A node could draw on the user's terminal
+- [a-slow-name-server-failed-commands](a-slow-name-server-failed-commands.md): A slow name server failed commands, whatever their timeout
 - [abci-bytes-read-as-a-call](abci-bytes-read-as-a-call.md): The bytes for an ABCI application were read as a call of the kit
 - [account-funded-twice](account-funded-twice.md): An account that was funded twice made a supply that nobody held
 - [amend-announced-a-lost-motion](amend-announced-a-lost-motion.md): `amend` called a change announced when another motion had passed
 - [amend-counted-a-validator-that-does-not-vote](amend-counted-a-validator-that-does-not-vote.md): `amend` counted a validator that did not vote
+- [amend-dropped-its-idempotency-key](amend-dropped-its-idempotency-key.md): `amend --key` dropped `--idempotency-key`
 - [amend-dry-run-voted](amend-dry-run-voted.md): `amend --dry-run` cast the vote
+- [amend-voted-without-a-key](amend-voted-without-a-key.md): `amend --motion` voted although its help said that it would send nothing
 - [application-beside-its-node](application-beside-its-node.md): An application that was run by hand got other settings than from its node
 - [charge-left-out-a-row](charge-left-out-a-row.md): The charge that was shown left out the price of a row
 - [commands-replaced-keys](commands-replaced-keys.md): init, genesis and testnet could replace a key or a genesis
 - [corrected-config-was-not-seen](corrected-config-was-not-seen.md): `comet-rpc` and `statement` never saw a corrected config
 - [dev-deleted-keys](dev-deleted-keys.md): dev deleted keys that it had not made
+- [dust-left-a-statement-unreconciled](dust-left-a-statement-unreconciled.md): A stranger's dust left a statement unreconciled
+- [encrypting-left-the-plain-key](encrypting-left-the-plain-key.md): `keys encrypt` left the plain key, and passphrases failed for false causes
 - [failed-init-could-not-be-repeated](failed-init-could-not-be-repeated.md): An init that had failed could not be repeated
+- [far-deadline-stopped-readers](far-deadline-stopped-readers.md): A stranger's far deadline stopped an account's index and feed
 - [file-outlasted-the-year-9999](file-outlasted-the-year-9999.md): `--prepare --json` wrote a file, and then failed to print it
 - [floor-saved-at-exit](floor-saved-at-exit.md): A command read below what `history --follow` had shown
+- [following-several-accounts-from-0](following-several-accounts-from-0.md): Following several accounts from 0 failed once a height was pruned
 - [forgotten-key-was-sent-again](forgotten-key-was-sent-again.md): The command sent a forgotten idempotency key again
 - [gaps-in-never-and-slips](gaps-in-never-and-slips.md): Gaps in the fixes for "never" and for slips
 - [help-passed-for-a-payment](help-passed-for-a-payment.md): A value of `-h` passed for a payment
@@ -24,6 +31,7 @@
 - [index-behind-a-pooler](index-behind-a-pooler.md): The indexer failed behind PgBouncer
 - [index-in-another-encoding](index-in-another-encoding.md): Memos were garbled in a database that is not UTF-8
 - [index-kept-void-heights](index-kept-void-heights.md): The index kept a void payment, and skipped a real one
+- [index-of-accounts-and-void-heights](index-of-accounts-and-void-heights.md): An index of accounts ran on through a voiding, and a sound one was called void
 - [index-off-the-search-path](index-off-the-search-path.md): A schema of the user's name made the indexer abandon its index
 - [indexer-and-lost-connections](indexer-and-lost-connections.md): Three ways in which PostgreSQL's faults stopped the indexer
 - [indexer-did-not-wait-at-its-start](indexer-did-not-wait-at-its-start.md): The indexer did not wait at its start
@@ -38,7 +46,9 @@
 - [key-hid-a-policy](key-hid-a-policy.md): A key hid a policy of the same name
 - [mistyped-council](mistyped-council.md): `amend` gave the council to a mistyped address
 - [negative-numbers-were-text](negative-numbers-were-text.md): In SQLite, -500 was greater than 100
+- [never-of-abci-bytes](never-of-abci-bytes.md): The command said "never" of ABCI bytes that anyone could still apply
 - [never-without-evidence](never-without-evidence.md): Commands said "never" of payments that had applied, or could
+- [power-for-a-validator-without-its-signer](power-for-a-validator-without-its-signer.md): `amend` gave a third of the power to a validator that could not sign
 - [query-printed-another-value](query-printed-another-value.md): megablock query printed another value than an ABCI application had stored
 - [receipt-credited-a-copy](receipt-credited-a-copy.md): `receipt` exited with 0 for a rejected copy
 - [revoked-file-paid](revoked-file-paid.md): A revoked file paid once its key was forgotten
@@ -55,7 +65,9 @@
 - [statement-showed-anothers-reference](statement-showed-anothers-reference.md): A statement showed another party's reference on a debit
 - [status-and-init-slips](status-and-init-slips.md): Three slips of `status` and `init`
 - [status-waited-for-a-refusal](status-waited-for-a-refusal.md): `status --wait` waited for ever on a healthy node with TLS or members
+- [stranger-wrote-into-an-index](stranger-wrote-into-an-index.md): A stranger wrote a rejection of a bank's key into the bank's index
 - [tx-doubted-a-refusal](tx-doubted-a-refusal.md): megablock tx said that a bundle might yet settle which never could
 - [tx-misreported](tx-misreported.md): megablock tx misreported what a transaction did
 - [unset-variable-paid](unset-variable-paid.md): An unset variable swallowed `--dry-run`, or dropped `--not-before`
 - [upgrade-stopped-the-index](upgrade-stopped-the-index.md): Upgrading or retiring an application stopped the index for good
+- [watch-did-not-raise-the-floor](watch-did-not-raise-the-floor.md): A read fell below what an index of accounts had shown

@@ -13,6 +13,7 @@
 - [false-builder](false-builder.md): A proposer could name another validator as the builder of its megablock
 - [first-signature-forgotten](first-signature-forgotten.md): Damage to two files could hide a key's first signature
 - [fork-advises-emptying](fork-advises-emptying.md): A node on the other side of a fork advised emptying its data
+- [grant-halts-tmkms](grant-halts-tmkms.md): A grant made tmkms refuse the next precommit
 - [halts-looked-at-again](halts-looked-at-again.md): Halts and alarms that were looked at again, and stay
 - [halts-that-stay](halts-that-stay.md): Three halts of consensus, of which two stay
 - [hanging-signer-passes-for-voting](hanging-signer-passes-for-voting.md): A validator whose signer's disk hung said that it voted
@@ -25,6 +26,7 @@
 - [lock-without-its-polka](lock-without-its-polka.md): A damaged justification left a lock that nothing could release
 - [lone-waiting-key-overwrites](lone-waiting-key-overwrites.md): One missing file made a start overwrite the consensus key
 - [lull-began-anew-on-a-slow-network](lull-began-anew-on-a-slow-network.md): On a slow network, the heights that order nothing began anew
+- [machine-that-gave-way-stayed-silent](machine-that-gave-way-stayed-silent.md): The machine that had given way to its twin stayed silent for good
 - [many-validators](many-validators.md): With 313 validators or more, every proposer panicked
 - [minority-does-not-stop-a-height](minority-does-not-stop-a-height.md): A height commits although an honest minority has another result
 - [move-to-a-wrong-address](move-to-a-wrong-address.md): A third that moved to wrong addresses halted the chain
@@ -36,6 +38,7 @@
 - [old-reboot-waits-for-a-newcomer](old-reboot-waits-for-a-newcomer.md): A reboot that was long over halted the chain when a validator was added
 - [operator-names-a-followers-key](operator-names-a-followers-key.md): One operator could keep every validator, and a follower, from starting
 - [overlap](overlap.md): Why `overlap.json` fails: its quorum needs the slow links, and then every copy
+- [planned-fail-back-forks](planned-fail-back-forks.md): The handbook's move to a spare and back could fork the chain
 - [quorum-key-forks-after-a-fail-back](quorum-key-forks-after-a-fail-back.md): A key that is a quorum by itself forked the chain after a fail-back
 - [ran-alone](ran-alone.md): A validator that had once run alone could not join its network by the advice that it gave
 - [reboots-before-a-move](reboots-before-a-move.md): Reboots at the last height before a move halted the chain
@@ -48,6 +51,7 @@
 - [remote-signer-kept-out](remote-signer-kept-out.md): Idle connections kept a remote signer out
 - [remote-signer-restarted](remote-signer-restarted.md): A remote signer that was restarted promptly was turned away as another signer
 - [remote-signer-rounds-ahead](remote-signer-rounds-ahead.md): A recovery opened in a round that its remote signer had passed
+- [reopening-waited-for-a-silent-validator](reopening-waited-for-a-silent-validator.md): A motion stopped the chain for 15 s, or for good, beside a silent validator
 - [restart-without-a-memo](restart-without-a-memo.md): Two ways in which a plain restart found no memo, and halted the chain
 - [restored-newcomer-signs-twice](restored-newcomer-signs-twice.md): A validator that was restored to before it had power signed twice
 - [retired-keys-called-cut-off](retired-keys-called-cut-off.md): A validator with replaced keys said that it was cut off
@@ -60,11 +64,13 @@
 - [second-keys-equivocation-unreported](second-keys-equivocation-unreported.md): An equivocation by a validator's next key was not reported
 - [session-ended-without-a-reason](session-ended-without-a-reason.md): A node that learnt of an era late stopped "without a reason"
 - [short-book-bounds-an-abstention](short-book-bounds-an-abstention.md): A wiped validator fixed its abstention by a book that lacked a charter
+- [signer-port-open-to-all](signer-port-open-to-all.md): By default a flood could keep a remote signer out
 - [slow-clocks-stopped-the-time](slow-clocks-stopped-the-time.md): Slow clocks stopped the chain's time, so an expired payment applied
 - [slow-return-in-late-rounds](slow-return-in-late-rounds.md): A validator that restarted at the first height, with an application away, held up a chain that needed it
 - [small-validators-cost-minutes](small-validators-cost-minutes.md): Small validators that were down made a height take minutes
 - [stale-node-passes-for-current](stale-node-passes-for-current.md): A node passed off an ever older height as the newest
 - [stale-time-after-a-halt](stale-time-after-a-halt.md): As a halt ended, an expired file paid, and new payments were booked before the halt
+- [stale-verdict-after-a-halt](stale-verdict-after-a-halt.md): A payment applied 27 s after its deadline, in a block that nobody had voted for
 - [stall-seen-late-from-afar](stall-seen-late-from-afar.md): Behind a slow link, a stalled chain looked healthy for longer than promised
 - [stopped-clock-still-counted](stopped-clock-still-counted.md): A stopped validator's clock still counted
 - [three-ways-to-sign-twice](three-ways-to-sign-twice.md): Three narrow ways for an honest key to sign twice

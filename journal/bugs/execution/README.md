@@ -2,6 +2,8 @@
 
 <!-- Generated by journal/index. -->
 
+- [a-dead-application-stopped-all-histories](a-dead-application-stopped-all-histories.md): An application that died or hung everywhere stopped the histories and keyed payments of all the others
+- [a-follower-dissented-over-an-omitted-application](a-follower-dissented-over-an-omitted-application.md): A follower dissented for good over an application that it omitted
 - [alarm-waits-for-every-segment](alarm-waits-for-every-segment.md): A dissenter's alarm, and its return to voting, waited a second for every segment of the height
 - [archive-stayed-out-without-snapshots](archive-stayed-out-without-snapshots.md): Beside one application without snapshots, an archive that was long away never came back
 - [archive-waited-for-a-dead-application](archive-waited-for-a-dead-application.md): An archive that was long away stayed out while one of its applications was down
@@ -33,6 +35,7 @@
 - [key-used-up-the-references](key-used-up-the-references.md): A replaced key left its account without any reference
 - [late-bundles-filled-the-room](late-bundles-filled-the-room.md): Bundles that could never run shut their payer out
 - [lying-witness-named-a-transaction](lying-witness-named-a-transaction.md): One liar could have a dissent's alarm name the wrong transaction
+- [old-queries-by-new-rules](old-queries-by-new-rules.md): A node without `rules_from` answered named queries from before an upgrade by the new rules
 - [one-bundle-ended-any-node](one-bundle-ended-any-node.md): One unsigned bundle ended any node
 - [operator-overrode-the-council](operator-overrode-the-council.md): An operator that was being replaced overrode the council's new keys
 - [quarantine-halted-the-chain](quarantine-halted-the-chain.md): Quarantine did not let the other applications go on
@@ -40,6 +43,7 @@
 - [query-by-later-rules](query-by-later-rules.md): After an upgrade, a named query at an earlier height was answered by the new rules
 - [queued-file-applied-after-its-end](queued-file-applied-after-its-end.md): A queued file of one leg applied after its end
 - [receipt-missing-after-an-outage](receipt-missing-after-an-outage.md): A receipt was missing after an application's outage
+- [results-too-large-to-run-or-fetch](results-too-large-to-run-or-fetch.md): Joined legs gave results that no node could take from its application, or fetch from a peer
 - [single-waited-across-an-upgrade](single-waited-across-an-upgrade.md): A single that waited across an upgrade stranded a copy whose release had dropped the old rules
 - [singles-only-dissent-had-no-alarm](singles-only-dissent-had-no-alarm.md): The status named no evidence for the dissent of a `singles_only` application
 - [slow-commit-froze-an-application](slow-commit-froze-an-application.md): An application whose Commit outlasts a height never ran another transaction

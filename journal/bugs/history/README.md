@@ -2,8 +2,12 @@
 
 <!-- Generated by journal/index. -->
 
+- [a-backfill-called-pruned-what-it-then-fetched](a-backfill-called-pruned-what-it-then-fetched.md): A backfill called receipts pruned that it then fetched and served
 - [a-quick-liar-had-receipts-called-pruned](a-quick-liar-had-receipts-called-pruned.md): A quick liar had skipped receipts called pruned
 - [a-share-of-the-serving-rate-below-the-chain](a-share-of-the-serving-rate-below-the-chain.md): A replay's share of the serving rate can be less than the chain commits
+- [a-skipped-receipt-seemed-to-stay-pending](a-skipped-receipt-seemed-to-stay-pending.md): A wiped node seemed to call a receipt pending for good after its peers had pruned it
+- [a-test-cut-its-hole-on-the-wrong-goroutine](a-test-cut-its-hole-on-the-wrong-goroutine.md): A test of a read amid pruning sometimes pruned on the wrong goroutine
+- [an-archives-only-copy-rotted-unseen](an-archives-only-copy-rotted-unseen.md): A changed bit in an archive went unseen until every other copy was pruned
 - [application-never-restored](application-never-restored.md): An application never came back, although a peer had what it needed
 - [archive-retried-a-failed-read](archive-retried-a-failed-read.md): An archive's application hung while it could not read a table
 - [archive-skipped-at-a-failure](archive-skipped-at-a-failure.md): An archive that had waited ten minutes for a pruned height skipped it at the next failure
@@ -25,6 +29,7 @@
 - [damaged-batch-never-fetched](damaged-batch-never-fetched.md): A damaged batch that a client or a start met was never fetched again
 - [damaged-link-stays](damaged-link-stays.md): A link that was damaged while its node ran was never fetched again
 - [damaged-log-passed-for-torn](damaged-log-passed-for-torn.md): One changed bit in the newest write-ahead log deleted sound heights
+- [earlier-heights-were-indexed-only-once](earlier-heights-were-indexed-only-once.md): A node that fetched the heights from before format 4 again could never prove them
 - [failed-import-repeated-for-ever](failed-import-repeated-for-ever.md): An import that the application failed was repeated at the same height for ever
 - [failed-read-called-pruned](failed-read-called-pruned.md): A failed read below a gap was answered as a pruning
 - [failed-read-told-as-pruned](failed-read-told-as-pruned.md): A failed read was told to peers as a pruning, and an archive skipped those heights for good
@@ -33,6 +38,7 @@
 - [follower-could-not-replay-from-an-archive](follower-could-not-replay-from-an-archive.md): A follower without snapshots could not replay from an archive
 - [follower-made-an-archive](follower-made-an-archive.md): A follower that was made an archive never filled itself
 - [follower-with-a-pass-stopped-pruning](follower-with-a-pass-stopped-pruning.md): A listed follower with a pass kept validators from pruning
+- [followers-of-chosen-applications-starved-those-below](followers-of-chosen-applications-starved-those-below.md): A follower that was fed by followers of chosen applications never got the others
 - [founder-knows-no-peer](founder-knows-no-peer.md): A founder with an empty disk never returned
 - [heights-fetched-over-and-over](heights-fetched-over-and-over.md): A replay that was held up fetched the same heights over and over
 - [histories-below-a-gap](histories-below-a-gap.md): An archive with a gap called every history below it pruned
@@ -77,6 +83,7 @@
 - [start-takes-silence-for-denial](start-takes-silence-for-denial.md): A validator with later keys and no data exited if it started before its peers
 - [stop-waited-for-a-sweep](stop-waited-for-a-sweep.md): A node that restarted during an application's outage might not stop cleanly
 - [stranded-node-starved-its-backfill](stranded-node-starved-its-backfill.md): The backfill of a node that was stranded below its halt height yielded for ever
+- [the-log-of-rows-ate-the-retention](the-log-of-rows-ate-the-retention.md): The log of rows counted against a retention by size, so receipts were pruned in its place
 - [timer-gave-a-keeper-up](timer-gave-a-keeper-up.md): A timer or a missing link gave up the only keeper of older history
 - [two-peers-hid-a-pruning](two-peers-hid-a-pruning.md): Two faulty peers kept a node from ever believing that a height was pruned
 - [unreadable-index-failed-a-history](unreadable-index-failed-a-history.md): A history failed as `INTERNAL` over a file that could have been made again

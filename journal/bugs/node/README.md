@@ -6,6 +6,7 @@
 - [added-again-and-never-voted](added-again-and-never-voted.md): A validator that was removed and added again with its keys never voted
 - [application-from-another-release](application-from-another-release.md): A node restarted an application from another release
 - [archive-without-its-disk](archive-without-its-disk.md): An archive whose disk was not mounted began anew
+- [backup-held-only-a-link](backup-held-only-a-link.md): The handbook's backup held only a link
 - [broken-log-ended-a-node](broken-log-ended-a-node.md): A node ended when the reader of its log did
 - [coming-application-taken-for-a-slip](coming-application-taken-for-a-slip.md): The section for a coming application kept every node from starting
 - [crash-beside-a-stalled-log](crash-beside-a-stalled-log.md): A process that crashed beside a stalled reader of its log did not end
@@ -36,6 +37,8 @@
 - [hang-up-stopped-a-node](hang-up-stopped-a-node.md): SIGHUP stopped a node for good, even under nohup
 - [installed-application-was-not-retried](installed-application-was-not-retried.md): An application that could not be started at its installation stayed down
 - [links-were-asked-without-the-pass](links-were-asked-without-the-pass.md): A follower with a pass did not start if it had an address for an added validator
+- [lost-line-made-an-auditor](lost-line-made-an-auditor.md): A lost line made a member an auditor
+- [misspelt-name-left-tables-shared](misspelt-name-left-tables-shared.md): A misspelt name left tables shared
 - [moved-data-not-synced](moved-data-not-synced.md): A power loss soon after a move of the data destroyed the history
 - [orphans-as-process-one](orphans-as-process-one.md): As process 1 of a container, the node reaped no orphans
 - [outage-shut-an-open-follower](outage-shut-an-open-follower.md): In an outage, an open network's follower called everyone a stranger
@@ -51,4 +54,5 @@
 - [stalled-log-froze-a-node](stalled-log-froze-a-node.md): A node froze when the reader of its log stalled
 - [start-deletes-sound-tables](start-deletes-sound-tables.md): A start deleted sound tables after damage to one small file
 - [stopping-node-is-not-live](stopping-node-is-not-live.md): A node that was stopping answered its liveness probe with 503
+- [upgrade-taken-for-a-bad-disk](upgrade-taken-for-a-bad-disk.md): A node that had to be upgraded was told to empty its data
 - [wrapper-left-its-children](wrapper-left-its-children.md): A killed node left a wrapper's children running
