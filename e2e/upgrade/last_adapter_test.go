@@ -9,10 +9,12 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 // That adapter would take no notice of the format, and so come to other results.
 func TestTheLastReleasesABCIAdapterRunsNothingUnderFormat5(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	former, err := Format4Release()
 	Check(t, err)
 	n := NewNetworkOf(t, append(BuiltIn("ledger", "exchange"), genesis.Application{Name: "kv", SinglesOnly: true, Config: json.RawMessage(`{}`)}), 1)

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/node/config"
 )
 
@@ -71,6 +72,7 @@ func (b bank) index(program string) {
 //gate:cores 8
 //gate:race never
 func TestANetworkOfTheLastReleaseRollsToThisOne(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	former, err := Format4Release()
 	Check(t, err)
 	n := foundWith(t, former, 4)

@@ -16,12 +16,14 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 // Each of the two validators is needed, so nothing settles unless both releases compute the same roots.
 //
 //gate:race never
 func TestAnInstanceAndItsGatewayRollFromTheLastRelease(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	former, err := Format4Release()
 	Check(t, err)
 	config := must.Get(json.Marshal(evm.Config{Program: evm.Program, Admin: evm.Address(alice), ChainID: chains["bankA"], Coin: "USD"}))

@@ -2,6 +2,7 @@
 
 <!-- Generated by journal/index. -->
 
+- [blackout-test-withheld-the-new-key](blackout-test-withheld-the-new-key.md): A test of a blackout never gave a validator its new key
 - [damaged-proof-accuses-another](damaged-proof-accuses-another.md): A damaged proof of equivocation accused another validator
 - [damaged-proof-shows-another-height](damaged-proof-shows-another-height.md): A damaged proof of an equivocation showed another height
 - [damaged-record-passes-for-torn](damaged-record-passes-for-torn.md): A damaged record passed for a torn one, and an honest key signed twice
