@@ -1,7 +1,6 @@
 package command
 
 import (
-	"os"
 	"slices"
 	"syscall"
 	"testing"
@@ -9,9 +8,7 @@ import (
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/keyfile"
-	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/node/config"
-	"tidewater.example/megablock/internal/node/supervise"
 )
 
 func TestAnOrderThatSkipsASilentApplicationDoesNotExitWith0(t *testing.T) {
@@ -20,9 +17,9 @@ func TestAnOrderThatSkipsASilentApplicationDoesNotExitWith0(t *testing.T) {
 	n.AwaitCharter(func(c *genesis.Charter) bool {
 		return slices.ContainsFunc(c.Applications, func(app genesis.Tenant) bool { return app.Suspended })
 	})
-	notary := must.Get(os.FindProcess(must.Get(supervise.ReadPID(n.Nodes[0].Home.ApplicationPIDFile("notary")))))
-	Check(t, notary.Signal(syscall.SIGSTOP))
-	defer func() { _ = notary.Signal(syscall.SIGCONT) }()
+	notary := AwaitPID(t, n.Nodes[0].Home.ApplicationPIDFile("notary"))
+	Pause(t, notary)
+	defer func() { _ = syscall.Kill(notary, syscall.SIGCONT) }()
 
 	home := n.ClientHome()
 	Check(t, keyfile.Save(config.Home(home).AccountKeyFile("alice"), Alice))
