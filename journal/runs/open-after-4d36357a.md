@@ -1,7 +1,7 @@
 # What stays open of the bugs that were found at 4d36357a
 
 Models found these bugs by testing and reading, and a model compiled this table from the journal and the marked tests. [The known issues](../../docs/known-issues.md) describe those that stay, without the IDs.
-Of 274 IDs, 108 are mended, 28 partly mended and 114 open. Another 22 are limits, and two did not show. Some bugs have two IDs.
+Of 276 IDs, 108 are mended, 28 partly mended and 116 open. Another 22 are limits, and two did not show. Some bugs have two IDs.
 "Mended" is the word of its journal entry, and may need format 5 or an application's new rules. A marked test is expected to fail. The K numbers are not those of earlier entries.
 
 | ID | State | Journal | Marked test |
@@ -124,6 +124,8 @@ Of 274 IDs, 108 are mended, 28 partly mended and 114 open. Another 22 are limits
 | t-pay-7 | mended | [a-list-was-walked-by-guesses](../bugs/evm/a-list-was-walked-by-guesses.md) | |
 | t-node-1 | mended | [an-archive-gave-up-past-states-without-a-word](../bugs/kit/an-archive-gave-up-past-states-without-a-word.md) | |
 | t-node-2 | open | [a-dead-application-stopped-all-histories](../bugs/execution/a-dead-application-stopped-all-histories.md) | `TestResultsThatWereGivenUpCutNoOtherApplicationsHistory` |
+| last-1 | open | [an-older-state-let-an-archive-skip](../bugs/kit/an-older-state-let-an-archive-skip.md) | none |
+| last-2 | open | [a-list-was-walked-by-guesses](../bugs/evm/a-list-was-walked-by-guesses.md) | `TestACallThatRequiresEachSlotTakesFewRoundTrips` |
 | t-node-3 | mended | [an-earlier-adapter-ignored-format-5](../bugs/abci/an-earlier-adapter-ignored-format-5.md) | |
 | rules-1 | mended | [a-dollar-vetoed-a-release](../bugs/applications/a-dollar-vetoed-a-release.md) | |
 | rules-2 | mended | [a-freeze-outgrew-its-growth](../bugs/kit/a-freeze-outgrew-its-growth.md) | |

@@ -24,6 +24,7 @@ import (
 
 	"tidewater.example/megablock/evm/internal/evmtest"
 	"tidewater.example/megablock/evm/internal/machine"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -152,6 +153,25 @@ func TestACallWhoseReadsDependOnEachOtherRunsSeldomAndStillGuesses(t *testing.T)
 		}))
 		if trips := time.Since(began) / roundTrip; runs > 5 || trips > 3*chained {
 			t.Errorf("it ran %d times, in %d round trips", runs, trips)
+		}
+	})
+}
+
+func TestACallThatRequiresEachSlotTakesFewRoundTrips(t *testing.T) {
+	const slots = 300
+	bug := knownbug.Expect(t, "a call that fails on a slot of zero reads its slots one by one")
+	inFakeTime(t, func(t *testing.T) {
+		p, began := startChain(t).startGateway(vfs.NewCrashableMem()), time.Now()
+		_, err := inView(t.Context(), p.g, nil, func(v *view) (struct{}, error) {
+			v.withoutGuesses(func() {
+				for i := 0; i < slots && len(v.guessed) == 0; i++ {
+					v.Account(common.BigToAddress(big.NewInt(int64(i))))
+				}
+			})
+			return struct{}{}, nil
+		})
+		if trips := time.Since(began) / roundTrip; err != nil || trips > slots/2 {
+			bug.Errorf("it took %d round trips (%v)", trips, err)
 		}
 	})
 }

@@ -6,6 +6,7 @@
 - [a-new-block-interval-cut-the-reach-of-reads](a-new-block-interval-cut-the-reach-of-reads.md): A longer block interval cut the reach of reads at once, and a restart forgot a shorter one
 - [added-numbers-counted-as-growth](added-numbers-counted-as-growth.md): Plain transfers were rejected as full after an upgrade (money-5)
 - [an-archive-gave-up-past-states-without-a-word](an-archive-gave-up-past-states-without-a-word.md): An archive that had lost one directory gave up past states without a word
+- [an-older-state-let-an-archive-skip](an-older-state-let-an-archive-skip.md): An older copy of `state/` lets an archive skip states (open)
 - [built-in-results-changed-silently](built-in-results-changed-silently.md): The built-in applications changed their results, and a node that replayed dissented
 - [cache-ignored-the-setting](cache-ignored-the-setting.md): Lowering `state_memory_mib` made an application take more memory
 - [damaged-archive-piles-up-tables](damaged-archive-piles-up-tables.md): An archive's application that has a damaged table piles up files
